@@ -8,14 +8,19 @@ use keyturn_iso20022::{Currency, Directory, Ending, Message, Proved, Scheme};
 
 pub fn check(input: &[u8]) {
     let Ok(message) = Message::parse(input) else { return };
-    if let Ok(text) = str::from_utf8(input) {
+    // With a zero among its first bytes, it is UTF-16 already.
+    if let Ok(text) = str::from_utf8(input)
+        && !input[..2].contains(&0)
+    {
         let wide = [0xfeff].into_iter().chain(text.trim_start_matches('\u{feff}').encode_utf16());
         let wide = Vec::from_iter(wide.flat_map(u16::to_le_bytes));
         assert_eq!(Message::parse(&wide).as_ref(), Ok(&message), "the encoding matters");
     }
     let (currency, mut directory) =
         (&Currency::new("EUR", None).expect("it is one"), Directory::default());
-    directory.insert("BBBBFRPP", "ab".repeat(32).parse().expect("it is an id")).expect("it is new");
+    directory
+        .insert("BBBBFRPP", None, "ab".repeat(32).parse().expect("it is an id"))
+        .expect("it is new");
     let now = "2027-01-05T00:00Z[UTC]".parse().expect("it is a time");
     let plan = Scheme { currency, directory: &directory, now }.plan(&message);
     let Ok(plan) = plan else { return };
@@ -24,7 +29,7 @@ pub fn check(input: &[u8]) {
     assert!(paid.all(|it| seen.insert(it.reference)), "a reference is paid twice");
     let outcome = Outcome::Rejected(Reason::Cancelled);
     let proved = Proved { id: Default::default(), height: Default::default(), outcome };
-    let statuses = Vec::from_iter(plan.iter().map(|it| it.status(Ending::Own(proved))));
+    let statuses = Vec::from_iter(plan.iter().filter_map(|it| it.status(Ending::Own(proved))));
     assert_eq!(message.report(&statuses, 0, 0).matches("<TxSts>").count(), statuses.len());
 }
 

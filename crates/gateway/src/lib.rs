@@ -74,8 +74,7 @@ struct App {
     statements: Semaphore,
     ends: Semaphore,
     open_holds: OpenHolds,
-    /// For the holds that are not open. Their callers queue, since a whole burst may be repeated.
-    hold_reads: Semaphore,
+    queued_reads: Semaphore,
 }
 
 impl Gateway {
@@ -92,7 +91,7 @@ impl Gateway {
             metrics: Metrics::default(),
             times: Times::default(),
             ends: Semaphore::new(MAX_ENDS),
-            hold_reads: Semaphore::new(MAX_READS),
+            queued_reads: Semaphore::new(MAX_READS),
             reads: Semaphore::new(MAX_READS),
             statements: Semaphore::new(MAX_STATEMENTS),
         });
@@ -120,6 +119,15 @@ impl App {
     async fn read<T>(&self, read: impl Future<Output = Answer<T>>) -> Answer<T> {
         let _place = self.reads.try_acquire().map_err(|_| Refusal::busy("reads"))?;
         in_time(read).await
+    }
+
+    /// Runs a read that an order needs. Its callers queue, since a whole burst may be repeated.
+    async fn queued_read<T>(&self, read: impl Future<Output = Answer<T>>) -> Answer<T> {
+        in_time(async {
+            let _turn = self.queued_reads.acquire().await;
+            read.await
+        })
+        .await
     }
 
     async fn index_references(&self) -> Infallible {

@@ -1,49 +1,60 @@
 //! What a gateway needs to speak ISO 20022.
 
 use std::path::Path;
+use std::time::Instant;
 
 use anyhow::{Result, bail};
-use keyturn_chain::AssetTerms;
+use keyturn_chain::{AssetId, AssetTerms};
+use keyturn_client::Light;
 use keyturn_iso20022::{Currency, Directory};
 use keyturn_payments::csv::table::{self, Columns};
+use tokio::sync::Mutex;
 
+use crate::in_time;
 use crate::refusal::{Answer, Refusal};
 
 pub struct Messaging {
-    /// Or why the account has none.
-    currency: Result<Currency, String>,
+    asset: AssetId,
+    /// The asset's terms, and when the read began that gave them.
+    terms: Mutex<(Option<AssetTerms>, Instant)>,
+    /// The currency that the operator has named.
+    given: Option<String>,
     pub(crate) directory: Directory,
 }
 
 impl Messaging {
     /// `asset` is the account's, and `directory` a CSV file.
     pub fn new(
-        asset: Option<AssetTerms>,
-        currency: Option<&str>,
+        (asset, terms): (AssetId, Option<AssetTerms>),
+        given: Option<&str>,
         directory: Option<&Path>,
     ) -> Result<Self> {
-        let found = match (asset, currency) {
-            (Some(AssetTerms { code, .. }), Some(given)) if code.as_str() != given => {
-                bail!("--currency is {given}, but the account holds {code}")
-            }
-            (Some(asset), _) => Currency::new(asset.code.as_str(), Some(asset.decimals))
-                .map_err(|it| it.to_string()),
-            (None, Some(given)) => Ok(Currency::new(given, None)?),
-            (None, None) => {
-                Err("the account's asset has no code, so the gateway needs --currency".into())
-            }
-        };
-        if let (Err(cause), true) = (&found, currency.is_some() || directory.is_some()) {
-            bail!("{cause}");
+        if given.is_some() || directory.is_some() {
+            currency(terms, given)?;
         }
         Ok(Self {
-            currency: found,
+            asset,
+            terms: Mutex::new((terms, Instant::now())),
+            given: given.map(str::to_owned),
             directory: directory.map(read).transpose()?.unwrap_or_default(),
         })
     }
 
-    pub(crate) fn currency(&self) -> Answer<&Currency> {
-        self.currency.as_ref().map_err(|cause| Refusal::new(501, "not_configured", cause))
+    /// An asset's code and decimals never change, but the first asset can get them at any block. Until
+    /// it has, each call takes a read that began after it. Calls that wait together share one.
+    pub(crate) async fn currency(&self, light: &Light) -> Answer<Currency> {
+        let asked = Instant::now();
+        let terms = in_time(async {
+            let mut known = self.terms.lock().await;
+            if known.0.is_none() && known.1 <= asked {
+                let began = Instant::now();
+                light.tip().await?;
+                *known = (light.asset_terms(self.asset).await?, began);
+            }
+            Ok(known.0)
+        });
+        currency(terms.await?, self.given.as_deref())
+            .map_err(|cause| Refusal::new(501, "not_configured", cause))
     }
 
     /// With no directory, every transaction would be rejected for good.
@@ -55,10 +66,23 @@ impl Messaging {
     }
 }
 
+fn currency(terms: Option<AssetTerms>, given: Option<&str>) -> Result<Currency> {
+    match (terms, given) {
+        (Some(AssetTerms { code, .. }), Some(given)) if code.as_str() != given => {
+            bail!("--currency is {given}, but the account holds {code}")
+        }
+        (Some(terms), _) => Ok(Currency::new(terms.code.as_str(), Some(terms.decimals))?),
+        (None, Some(given)) => Ok(Currency::new(given, None)?),
+        (None, None) => bail!("the account's asset has no code, so the gateway needs --currency"),
+    }
+}
+
 fn read(path: &Path) -> Result<Directory> {
     let mut directory = Directory::default();
     table::read(path, Columns { required: &["agent", "account"], quantity: None }, |row| {
-        let added = directory.insert(&row.get::<String>("agent")?, row.get("account")?);
+        let (agent, system) =
+            (row.get::<String>("agent")?, row.optional::<String>("clearing_system")?);
+        let added = directory.insert(&agent, system.as_deref(), row.get("account")?);
         added.map_err(|cause| row.error(cause))
     })?;
     if directory.is_empty() {

@@ -36,6 +36,14 @@ impl Refusal {
         Self::new(429, "busy", format_args!("too many {things} are under way; send it again"))
     }
 
+    /// For a request of which other parts have been sent, so that it can get no 400.
+    pub fn after_sending(mut self) -> Self {
+        if self.status == StatusCode::BAD_REQUEST {
+            self.status = StatusCode::SERVICE_UNAVAILABLE;
+        }
+        self
+    }
+
     pub fn with(mut self, add: impl FnOnce(&mut ErrorBody)) -> Self {
         add(&mut self.body);
         self

@@ -8,21 +8,27 @@
 //! A [`Statement`] writes a camt.053.
 
 mod directory;
+mod due;
+mod elements;
+mod instruction;
 mod message;
 mod money;
 mod plan;
 mod report;
 mod scan;
 mod statement;
+mod summary;
 mod xml;
 
 pub use directory::Directory;
+pub use instruction::{Ending, Instruction, Proved};
 pub use message::Message;
 pub use money::Currency;
-pub use plan::{Ending, Instruction, Proved, Scheme};
+pub use plan::{Scheme, reference_of_text};
 pub use report::{Fault, Status};
 pub use scan::{MAX_BYTES, MAX_DEPTH, MAX_TRANSACTIONS};
 pub use statement::Statement;
+pub use summary::is_of_transaction;
 
 /// Why a message cannot be read or written.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

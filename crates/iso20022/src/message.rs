@@ -5,7 +5,7 @@ use crate::report::{Code, Fault};
 use crate::scan::{Fields, Scanned, scan};
 use crate::{Error, Result};
 
-/// A customer credit transfer of any version, bare or in an envelope.
+/// A customer credit transfer of version 2 or later, bare or in an envelope.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Message(pub(crate) Scanned);
 
@@ -16,6 +16,21 @@ impl Message {
             Some(missing) => Err(Error::new(format_args!("GrpHdr has no {missing}"))),
             None => Ok(Self(scanned)),
         }
+    }
+
+    /// Why no order may be sent for this message. Its transactions may still have outcomes to report.
+    pub fn objection(&self) -> Option<Error> {
+        let Scanned { header, transactions, objection, .. } = &self.0;
+        let skips_an_agent = |it: &Fields| it.has_intermediary && !it.has_instructed_agent;
+        objection.clone().or_else(|| {
+            if header.get("SttlmInf/SttlmMtd").is_some_and(|it| it.eq_ignore_ascii_case("COVE")) {
+                Some(Error::new("SttlmMtd is COVE, so another message is to move the money"))
+            } else if !header.has_instructed_agent && transactions.iter().any(skips_an_agent) {
+                Some(Error::new("with IntrmyAgt1, 2 or 3, name the bank to be paid in InstdAgt"))
+            } else {
+                None
+            }
+        })
     }
 
     /// Whether the group header's count and sums are those of the transactions.
@@ -37,7 +52,7 @@ impl Message {
         }
         let has_total = header.get("TtlIntrBkSttlmAmt").is_some();
         if has_total && transactions.iter().any(|it| it.currency != header.currency) {
-            return Err(Code::WrongCurrency.because("not all amounts are in the total's currency"));
+            return Err(Code::WrongSum.because("not all amounts are in the total's currency"));
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! What to order for each transaction, and what the chain's answer means for it.
+//! What to order for each transaction.
 //!
 //! A bank refunds its customer on `RJCT`. But an earlier send of the transaction may be paid or under
 //! way, and a later one may meet another directory or date. So a transaction that cannot be paid is
@@ -6,18 +6,18 @@
 //! order can name has no such outcome, so its whole message is refused.
 
 use itertools::Itertools;
-use jiff::{Timestamp, ZonedDateTime, civil};
-use keyturn_chain::{
-    AccountId, Action, Amount, Details, Height, Memo, Order, Outcome, Reason, Reference, TransferId,
-};
+use jiff::ZonedDateTime;
+use keyturn_chain::{Action, Amount, Details, Reference};
 use keyturn_crypto::Hash;
 use uuid::Uuid;
 
-use crate::directory::ids;
+use crate::directory::{Agent, normal};
+use crate::instruction::Intent;
 use crate::money::Decimal;
-use crate::report::{Code, Fault, Status};
+use crate::report::{Code, Fault};
 use crate::scan::Fields;
-use crate::{Currency, Directory, Error, Message};
+use crate::summary::Summary;
+use crate::{Currency, Directory, Error, Instruction, Message, due};
 
 /// How one account takes messages.
 #[derive(Debug, Clone)]
@@ -26,35 +26,6 @@ pub struct Scheme<'a> {
     pub directory: &'a Directory,
     /// Settlement dates are in its zone.
     pub now: ZonedDateTime,
-}
-
-/// The order that pays a transaction, or that cancels it. It is lasting in any account, since a resend
-/// need keep no time.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Instruction {
-    pub reference: Reference,
-    pub action: Action,
-    pub details: Details,
-    /// Why it is cancelled.
-    fault: Option<Fault>,
-    /// Its currency, amount and agent. As a payment's memo, they mark it under any directory.
-    terms: Option<Memo>,
-}
-
-/// The outcome of an order.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Proved {
-    pub id: TransferId,
-    pub height: Height,
-    pub outcome: Outcome,
-}
-
-/// What the chain has proved of an instruction's reference.
-#[derive(Debug, Clone)]
-pub enum Ending {
-    Own(Proved),
-    /// Another order has it. That order must be given if it has settled.
-    Other(Proved, Option<Box<Order>>),
 }
 
 impl Scheme<'_> {
@@ -68,23 +39,24 @@ impl Scheme<'_> {
         let (uses, totals) = (names.iter().copied().counts(), message.check_totals());
         let instruction = |(fields, reference): (&Fields, Reference)| {
             let agent = paid_agent(header, fields);
-            let terms = terms(fields, &agent);
+            let (amount, summary) = (self.amount(fields), Summary::of(fields, &agent));
+            let receiver = self.directory.account(&agent, self.currency);
             let payment = totals.clone().and_then(|()| {
                 if uses[&reference] > 1 {
                     return Err(Code::Duplicate.because("the message has its UETR or TxId twice"));
                 }
-                let amount = self.amount(fields)?;
-                self.require_due(header, fields)?;
-                Ok(Action::Pay { receiver: self.receiver(&agent)?, amount })
+                let amount = amount.clone()?;
+                due::require(&self.now, header, fields)?;
+                Ok(Action::Pay { receiver: receiver.clone()?, amount })
             });
-            let memo = terms.clone().filter(|_| payment.is_ok()).unwrap_or_default();
-            let (fault, action) = (payment.clone().err(), payment.unwrap_or(Action::Cancel));
+            let memo = summary.as_ref().filter(|_| payment.is_ok()).map(Summary::memo);
             Instruction {
                 reference,
-                action,
-                details: Details { created: None, memo },
-                fault,
-                terms,
+                as_spelled: as_spelled(fields).filter(|it| *it != reference),
+                fault: payment.clone().err(),
+                action: payment.unwrap_or(Action::Cancel),
+                details: Details { created: None, memo: memo.unwrap_or_default() },
+                intent: Intent { summary, agent, amount: amount.ok(), receiver: receiver.ok() },
             }
         };
         Ok(transactions.iter().zip(names).map(instruction).collect())
@@ -103,37 +75,6 @@ impl Scheme<'_> {
         let units = self.currency.units(sum).ok_or_else(too_fine)?;
         u64::try_from(units).ok().filter(|&it| it > 0).map(Amount).ok_or_else(unread)
     }
-
-    fn require_due(&self, header: &Fields, fields: &Fields) -> Result<(), Fault> {
-        let today = self.now.date();
-        let days = [header, fields].into_iter().filter_map(|it| it.get("IntrBkSttlmDt")).map(day);
-        let days: Option<Vec<_>> = days.collect();
-        let days = days.ok_or_else(|| Code::WrongDate.because("IntrBkSttlmDt is no day"))?;
-        let day = days.into_iter().max().unwrap_or(today);
-        if day > today {
-            return Err(
-                Code::WrongDate.because(format_args!("it is due on {day}, and today is {today}"))
-            );
-        }
-        let Some(clock) = fields.get("SttlmTmReq/FrTm") else { return Ok(()) };
-        let start = format!("{day}T{clock}");
-        let local = || self.now.time_zone().to_timestamp(start.parse().ok()?).ok();
-        match start.parse::<Timestamp>().ok().or_else(local) {
-            Some(start) if start <= self.now.timestamp() => Ok(()),
-            _ => Err(Code::WrongDate.because(format_args!("it is not due before {clock}"))),
-        }
-    }
-
-    fn receiver(&self, agent: &[String]) -> Result<AccountId, Fault> {
-        let accounts = agent.iter().filter_map(|id| self.directory.account(id)).dedup();
-        let cause = match (accounts.at_most_one(), agent.join(" and ")) {
-            (Ok(Some(account)), _) => return Ok(account),
-            _ if agent.is_empty() => "the agent to be paid has no BIC and no member id".to_owned(),
-            (Ok(None), ids) => format!("the directory lacks {ids}"),
-            (Err(_), ids) => format!("{ids} have different accounts"),
-        };
-        Err(Code::UnknownAgent.because(cause))
-    }
 }
 
 /// `MsgId` changes on a resend and `EndToEndId` repeats, so neither names a payment.
@@ -143,64 +84,30 @@ fn reference(fields: &Fields) -> Result<Reference, &'static str> {
         let uuid = uuid.ok_or("its UETR is no UUID")?;
         return Ok(Reference(uuid.into_bytes()));
     }
-    let id = fields.get("PmtId/TxId").filter(|it| !it.eq_ignore_ascii_case("NOTPROVIDED"));
-    let Some((agent, id)) = ids(fields, "DbtrAgt").into_iter().next().zip(id) else {
-        return Err("it needs a UETR, or a TxId and its debtor agent's BIC or member id");
-    };
+    match Agent::of(fields, "DbtrAgt").ids().next().zip(fields.provided("PmtId/TxId")) {
+        Some((agent, id)) => Ok(hashed(agent, id)),
+        None => Err("it needs a UETR, or a TxId and its debtor agent's BIC or member id"),
+    }
+}
+
+fn as_spelled(fields: &Fields) -> Option<Reference> {
+    let agent = fields.get("DbtrAgt/FinInstnId/ClrSysMmbId/MmbId")?;
+    let id = fields.get("PmtId/TxId")?;
+    (reference(fields) == Ok(hashed(&normal(agent), id))).then(|| hashed(agent, id))
+}
+
+/// The reference of the transaction that `text` names as `AGENT/TXID`, however it spells the agent.
+pub fn reference_of_text(text: &str) -> Option<Reference> {
+    text.split_once('/').map(|(agent, id)| hashed(&normal(agent), id))
+}
+
+fn hashed(agent: &str, id: &str) -> Reference {
     let hash = Hash::raw(format!("{agent}/{id}").as_bytes());
-    Ok(Reference(*hash.0.first_chunk().expect("a hash has 32 bytes")))
+    Reference(*hash.0.first_chunk().expect("a hash has 32 bytes"))
 }
 
-/// The ids of the instructed agent, or of the creditor's if the message instructs none.
-fn paid_agent(header: &Fields, fields: &Fields) -> Vec<String> {
+/// The instructed agent, or the creditor's if the message instructs none.
+fn paid_agent(header: &Fields, fields: &Fields) -> Agent {
     let instructing = [fields, header].into_iter().find(|it| it.has_instructed_agent);
-    instructing.map_or_else(|| ids(fields, "CdtrAgt"), |it| ids(it, "InstdAgt"))
-}
-
-fn terms(fields: &Fields, agent: &[String]) -> Option<Memo> {
-    let sum = Decimal::parse(fields.get("IntrBkSttlmAmt")?)?;
-    Memo::new(format!("{} {sum} {}", fields.currency, agent.first()?).as_bytes()).ok()
-}
-
-/// An `xs:date`, whose zone is not counted.
-fn day(text: &str) -> Option<civil::Date> {
-    let (day, zone) = text.split_at_checked("2027-01-31".len())?;
-    day.parse().ok().filter(|_| zone.is_empty() || zone.starts_with(['Z', '+', '-']))
-}
-
-impl Instruction {
-    pub fn status(&self, ending: Ending) -> Status {
-        let (proved, cause) = match ending {
-            Ending::Other(first, order) if first.outcome == Outcome::Settled => {
-                if self.is_paid_by(&order.expect("a settled order is given")) {
-                    return Status::Settled(first);
-                }
-                let cause = "another payment has settled under its UETR or TxId";
-                return Status::Rejected(Code::Duplicate.because(cause), Some(first));
-            }
-            Ending::Own(proved) | Ending::Other(proved, _) => match proved.outcome {
-                Outcome::Settled => return Status::Settled(proved),
-                Outcome::Rejected(reason) => (Some(proved), refusal(reason, &ending)),
-                Outcome::Held | Outcome::Declined | Outcome::Expired => {
-                    (Some(proved), Code::Duplicate.because("a hold has used its UETR or TxId"))
-                }
-            },
-        };
-        Status::Rejected(self.fault.clone().unwrap_or(cause), proved)
-    }
-
-    /// An earlier send may have found another account for the agent, and `transfer` writes no terms.
-    fn is_paid_by(&self, order: &Order) -> bool {
-        Some(&order.details.memo) == self.terms.as_ref() || order.action == self.action
-    }
-}
-
-fn refusal(reason: Reason, ending: &Ending) -> Fault {
-    match (ending, reason) {
-        (Ending::Other(..), _) => Code::Duplicate
-            .because("its UETR or TxId was rejected before, so a new try needs a new one"),
-        (_, Reason::InsufficientFunds) => Code::InsufficientFunds.because(reason),
-        (_, Reason::UnknownReceiver) => Code::UnknownAgent.because(reason),
-        _ => Code::Narrative.because(reason),
-    }
+    instructing.map_or_else(|| Agent::of(fields, "CdtrAgt"), |it| Agent::of(it, "InstdAgt"))
 }

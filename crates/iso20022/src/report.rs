@@ -36,6 +36,7 @@ pub(crate) enum Code {
     TooManyDecimals,
     UnknownAgent,
     WrongDate,
+    TooLate,
     Narrative,
 }
 
@@ -51,6 +52,7 @@ impl Code {
             Self::TooManyDecimals => "CH20",
             Self::UnknownAgent => "CNOR",
             Self::WrongDate => "DT01",
+            Self::TooLate => "TM01",
             Self::Narrative => "NARR",
         };
         Fault { code, cause: cause.to_string() }
@@ -82,7 +84,7 @@ fn transaction(xml: &mut Xml, fields: &Fields, status: &Status) {
     match status {
         Status::Settled(proved) => {
             xml.text("TxSts", "ACSC");
-            xml.order_id(proved.id);
+            xml.order_id(proved.id, "");
         }
         Status::Rejected(Fault { code, cause }, proved) => {
             xml.text("TxSts", "RJCT");

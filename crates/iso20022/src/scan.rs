@@ -1,12 +1,15 @@
-//! One pass over the XML of a pacs.008, which keeps only the fields that decide a payment.
+//! One pass over the XML of a pacs.008, which keeps the fields that decide a payment, and notes any
+//! element that it does not know.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 
 use quick_xml::escape::resolve_xml_entity;
 use quick_xml::events::{BytesRef, BytesStart, Event};
 use quick_xml::name::ResolveResult;
 use quick_xml::{NsReader, XmlVersion};
 
+use crate::elements::{self, Kind, Text};
 use crate::{Error, Result};
 
 pub const MAX_BYTES: usize = 16 << 20;
@@ -20,46 +23,30 @@ const MAX_FIELD_CHARS: usize = 35;
 pub(crate) const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:";
 const BODY: &str = "FIToFICstmrCdtTrf";
 const COPY_MARK: &str = "/AppHdr/CpyDplct";
-
-/// The paths that are kept, below `GrpHdr` or `CdtTrfTxInf`. Version 2 has `BIC` for `BICFI`.
-const KEPT: [&str; 20] = [
-    "MsgId",
-    "NbOfTxs",
-    "CtrlSum",
-    "TtlIntrBkSttlmAmt",
-    "PmtId/InstrId",
-    "PmtId/EndToEndId",
-    "PmtId/TxId",
-    "PmtId/UETR",
-    "IntrBkSttlmAmt",
-    "IntrBkSttlmDt",
-    "SttlmTmReq/FrTm",
-    "InstdAgt/FinInstnId/BICFI",
-    "InstdAgt/FinInstnId/BIC",
-    "InstdAgt/FinInstnId/ClrSysMmbId/MmbId",
-    "DbtrAgt/FinInstnId/BICFI",
-    "DbtrAgt/FinInstnId/BIC",
-    "DbtrAgt/FinInstnId/ClrSysMmbId/MmbId",
-    "CdtrAgt/FinInstnId/BICFI",
-    "CdtrAgt/FinInstnId/BIC",
-    "CdtrAgt/FinInstnId/ClrSysMmbId/MmbId",
-];
+const DEFINITION: &str = "/AppHdr/MsgDefIdr";
 
 /// The group header, or one transaction.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(crate) struct Fields {
-    texts: BTreeMap<&'static str, String>,
+    texts: BTreeMap<String, String>,
     /// That of its amount.
     pub currency: String,
     /// An instructed agent may be named in a way that is not kept.
     pub has_instructed_agent: bool,
+    pub has_intermediary: bool,
 }
 
 impl Fields {
     /// The trimmed text at `path`, unless that is empty.
     pub fn get(&self, path: &str) -> Option<&str> {
-        debug_assert!(KEPT.contains(&path), "{path} is not kept");
+        let kind = || elements::in_header(path).or(elements::in_transaction(path));
+        debug_assert!(matches!(kind(), Some(Kind::Text(_))), "{path} is not kept");
         self.texts.get(path).map(String::as_str).filter(|text| !text.is_empty())
+    }
+
+    /// As [`Self::get`], for an id that a bank must fill even if it has none.
+    pub fn provided(&self, path: &str) -> Option<&str> {
+        self.get(path).filter(|it| !it.eq_ignore_ascii_case("NOTPROVIDED"))
     }
 }
 
@@ -69,6 +56,8 @@ pub(crate) struct Scanned {
     pub definition: String,
     pub header: Fields,
     pub transactions: Vec<Fields>,
+    /// The first element that a payment would pass over.
+    pub objection: Option<Error>,
 }
 
 #[derive(Default)]
@@ -78,11 +67,19 @@ struct Scanner {
     depth: usize,
     has_root: bool,
     place: Place,
-    /// The kept element that is open, with its text so far.
-    field: Option<(&'static str, String)>,
+    field: Option<Field>,
+    objection: Option<Error>,
     definition: String,
     /// The group header, and then the transactions.
     parts: Vec<Fields>,
+}
+
+/// The kept element that is open.
+struct Field {
+    path: String,
+    kind: Text,
+    depth: usize,
+    text: String,
 }
 
 /// The lengths are those of the path at the body, and at the open part.
@@ -107,18 +104,24 @@ pub(crate) fn scan(bytes: &[u8]) -> Result<Scanned> {
     if bytes.len() > MAX_BYTES {
         return Err(Error::new(format_args!("a message may have {MAX_BYTES} bytes")));
     }
-    let (text, ..) = encoding_rs::UTF_8.decode(bytes);
+    // XML fixes a document's first character, so that shows UTF-16 where no byte order mark does.
+    let encoding = match bytes {
+        [b'<', 0, ..] => encoding_rs::UTF_16LE,
+        [0, b'<', ..] => encoding_rs::UTF_16BE,
+        _ => encoding_rs::UTF_8,
+    };
+    let (text, ..) = encoding.decode(bytes);
     let (mut reader, mut scanner) = (NsReader::from_str(&text), Scanner::default());
     reader.config_mut().expand_empty_elements = true;
     scanner.read(&mut reader).map_err(|cause| {
         let read = text.bytes().take(reader.buffer_position() as usize);
         Error::new(format_args!("line {}: {cause}", 1 + read.filter(|&it| it == b'\n').count()))
     })?;
-    let Scanner { definition, mut parts, .. } = scanner;
+    let Scanner { definition, mut parts, objection, .. } = scanner;
     if parts.len() < 2 {
         return Err(Error::new("it is no pacs.008, since it has no FIToFICstmrCdtTrf/CdtTrfTxInf"));
     }
-    Ok(Scanned { definition, header: parts.remove(0), transactions: parts })
+    Ok(Scanned { definition, header: parts.remove(0), transactions: parts, objection })
 }
 
 impl Scanner {
@@ -141,8 +144,8 @@ impl Scanner {
 
     fn open(&mut self, space: &ResolveResult, tag: &BytesStart) -> Result<()> {
         let name = tag.local_name().into_inner();
-        if let Some((field, _)) = self.field {
-            return Err(Error::new(format_args!("{field} must hold only text")));
+        if let Some(Field { path, kind: Text::Essential, .. }) = &self.field {
+            return Err(Error::new(format_args!("{path} must hold only text")));
         } else if self.depth == MAX_DEPTH {
             return Err(Error::new(format_args!("elements may be nested {MAX_DEPTH} deep")));
         } else if tag.len() > MAX_PIECE_BYTES || name.contains('/') {
@@ -164,8 +167,20 @@ impl Scanner {
                 self.begin_part(space, name)?;
                 self.place = Place::InPart { body, part: self.path.len() };
             }
-            Place::InPart { part, .. } => self.begin_field(part, tag)?,
-            _ if self.path.ends_with(COPY_MARK) => self.field = Some((COPY_MARK, String::new())),
+            Place::InPart { part, .. } => self.begin_element(part, space, tag)?,
+            _ if self.path.ends_with(COPY_MARK) => {
+                self.begin_field(COPY_MARK.into(), Text::Essential)
+            }
+            Place::InSupplement { .. } => {}
+            _ if elements::is_of_another_message(name, definition(space)) => {
+                let other = definition(space).unwrap_or("another message");
+                self.object(format_args!(
+                    "it is no plain pacs.008, since it has {name:.40} of {other}"
+                ));
+            }
+            _ if self.path.ends_with(DEFINITION) => {
+                self.begin_field(DEFINITION.into(), Text::Condition)
+            }
             _ => {}
         }
         Ok(())
@@ -178,12 +193,8 @@ impl Scanner {
         } else if self.parts.len() > MAX_TRANSACTIONS {
             return Err(Error::new(format_args!("it may have {MAX_TRANSACTIONS} transactions")));
         }
-        let definition = match space {
-            ResolveResult::Bound(space) => space.into_inner().strip_prefix(NAMESPACE),
-            _ => None,
-        };
         let is_version = |it: &str| it.len() == 2 && it.bytes().all(|it| it.is_ascii_digit());
-        definition
+        definition(space)
             .filter(|it| it.strip_prefix("pacs.008.001.").is_some_and(is_version))
             .ok_or_else(|| Error::new(format_args!("{name} is not in a namespace of pacs.008")))?
             .clone_into(&mut self.definition);
@@ -191,11 +202,47 @@ impl Scanner {
         Ok(())
     }
 
-    fn begin_field(&mut self, part: usize, tag: &BytesStart) -> Result<()> {
+    /// The open element's path below the part that ends at `part`, and its kind.
+    fn element(&self, part: usize) -> (&str, Option<Kind>) {
+        match self.path.get(part + 1..) {
+            None => (&self.path, Some(Kind::Group)),
+            Some(path) if self.parts.len() == 1 => (path, elements::in_header(path)),
+            Some(path) => (path, elements::in_transaction(path)),
+        }
+    }
+
+    fn object(&mut self, cause: impl Display) {
+        self.objection.get_or_insert_with(|| match (self.place, self.parts.len()) {
+            (Place::InPart { .. }, 1) => Error::new(format_args!("GrpHdr: {cause}")),
+            (Place::InPart { .. }, n) => Error::new(format_args!("transaction {}: {cause}", n - 1)),
+            _ => Error::new(cause),
+        });
+    }
+
+    fn begin_field(&mut self, path: String, kind: Text) {
+        self.field = Some(Field { path, kind, depth: self.depth, text: String::new() });
+    }
+
+    fn begin_element(
+        &mut self,
+        part: usize,
+        space: &ResolveResult,
+        tag: &BytesStart,
+    ) -> Result<()> {
+        let is_foreign =
+            *space != ResolveResult::Unbound && definition(space) != Some(&self.definition);
+        let (path, kind) = self.element(part);
+        let is_inner_harmless = kind == Some(Kind::Harmless) && path.contains('/');
+        if self.objection.is_none() && (kind.is_none() || (is_foreign && !is_inner_harmless)) {
+            self.object(format!("the gateway cannot act on {path}, and does not pass over it"));
+        }
+        if let Some(Kind::Text(kind)) = kind {
+            self.begin_field(self.path[part + 1..].to_owned(), kind);
+        }
         let (path, fields) = (&self.path[part + 1..], self.parts.last_mut().expect("one is open"));
         fields.has_instructed_agent |= path == "InstdAgt";
-        self.field = KEPT.into_iter().find(|&it| it == path).map(|it| (it, String::new()));
-        if self.field.is_some() && path.ends_with("Amt") {
+        fields.has_intermediary |= matches!(path, "IntrmyAgt1" | "IntrmyAgt2" | "IntrmyAgt3");
+        if kind == Some(Kind::Text(Text::Essential)) && path.ends_with("Amt") {
             for attribute in tag.attributes() {
                 let attribute = attribute.map_err(Error::new)?;
                 if attribute.key.into_inner() == "Ccy" {
@@ -209,20 +256,29 @@ impl Scanner {
     }
 
     fn text(&mut self, text: &str) -> Result<()> {
-        match &mut self.field {
-            Some((field, all)) if all.len() + text.len() > MAX_PIECE_BYTES => Err(too_long(field)),
-            Some((_, all)) => {
-                all.push_str(text);
-                Ok(())
+        match (&mut self.field, self.place) {
+            (Some(field), _) if field.text.len() + text.len() > MAX_PIECE_BYTES => {
+                return Err(too_long(&field.path));
             }
-            None if self.depth == 0 && !text.trim().is_empty() => Err(Error::new("it is not XML")),
-            None => Ok(()),
+            (Some(field), _) => field.text.push_str(text),
+            _ if text.trim().is_empty() => {}
+            _ if self.depth == 0 => return Err(Error::new("it is not XML")),
+            (_, Place::InPart { part, .. }) if self.objection.is_none() => {
+                if let (path, Some(Kind::Group)) = self.element(part) {
+                    self.object(format!("{path} must hold only elements"));
+                }
+            }
+            _ => {}
         }
+        Ok(())
     }
 
     fn close(&mut self) -> Result<()> {
-        if let Some((field, text)) = self.field.take() {
-            self.keep(field, text.trim())?;
+        if let Some(field) = self.field.take_if(|it| it.depth == self.depth) {
+            match (field.kind, self.keep(field)) {
+                (Text::Condition, Err(cause)) => self.object(cause),
+                (_, kept) => kept?,
+            }
         }
         self.path.truncate(self.path.rfind('/').expect("the reader matches each end tag"));
         self.depth -= 1;
@@ -238,23 +294,40 @@ impl Scanner {
         Ok(())
     }
 
-    fn keep(&mut self, field: &'static str, text: &str) -> Result<()> {
-        if field == COPY_MARK {
-            let is_copy = matches!(text, "COPY" | "CODU");
-            return if is_copy {
-                Err(Error::new("it is marked as a copy for information"))
-            } else {
-                Ok(())
-            };
-        } else if field != "PmtId/UETR" && text.chars().count() > MAX_FIELD_CHARS {
-            return Err(too_long(field));
+    fn keep(&mut self, Field { path, kind, text, .. }: Field) -> Result<()> {
+        let text = text.trim();
+        match (path.as_str(), text) {
+            (COPY_MARK, "COPY" | "CODU") => {
+                return Err(Error::new("it is marked as a copy for information"));
+            }
+            (DEFINITION, other) if !other.is_empty() && !other.contains("pacs.008") => {
+                return Err(Error::new(format_args!(
+                    "its MsgDefIdr is {other:.40}, and no pacs.008"
+                )));
+            }
+            (COPY_MARK | DEFINITION, _) => return Ok(()),
+            _ => {}
+        }
+        let texts = &mut self.parts.last_mut().expect("one is open").texts;
+        if kind == Text::Customer {
+            let plain = text.chars().filter(char::is_ascii_alphanumeric);
+            texts.entry(path).or_default().extend(plain.map(|it| it.to_ascii_uppercase()));
+        } else if path != "PmtId/UETR" && text.chars().count() > MAX_FIELD_CHARS {
+            return Err(too_long(&path));
         } else if text.contains(|it: char| it.is_control() || it == char::REPLACEMENT_CHARACTER) {
-            return Err(Error::new(format_args!("{field} is not one line of UTF-8 text")));
+            return Err(Error::new(format_args!("{path} is not one line of UTF-8 text")));
+        } else if texts.insert(path.clone(), text.to_owned()).is_some() {
+            return Err(Error::new(format_args!("{path} is given twice")));
         }
-        match self.parts.last_mut().expect("one is open").texts.insert(field, text.to_owned()) {
-            Some(_) => Err(Error::new(format_args!("{field} is given twice"))),
-            None => Ok(()),
-        }
+        Ok(())
+    }
+}
+
+/// The ISO 20022 message that has this namespace, such as `pacs.008.001.08`.
+fn definition<'a>(space: &ResolveResult<'a>) -> Option<&'a str> {
+    match space {
+        ResolveResult::Bound(space) => space.into_inner().strip_prefix(NAMESPACE),
+        _ => None,
     }
 }
 

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use keyturn_chain::{AccountId, Amount, Entry, Height, format_time};
+use jiff::Timestamp;
+use jiff::tz::{Offset, TimeZone};
+use keyturn_chain::{AccountId, Amount, Entry, Height, Outcome, format_time};
 use uuid::Uuid;
 
-use crate::directory::is_bic;
+use crate::directory::Listed;
 use crate::xml::{Xml, uetr};
 use crate::{Currency, Directory, Result};
 
@@ -18,6 +20,8 @@ pub struct Statement<'a> {
     pub heights: RangeInclusive<Height>,
     /// The times of its first and last block.
     pub period_ms: RangeInclusive<u64>,
+    /// Its times are written in this zone, since a reader takes their days for the days of booking.
+    pub zone: &'a TimeZone,
     /// False if the period that was asked for has, or may get, later entries.
     pub is_final: bool,
     pub opening_balance: Amount,
@@ -35,8 +39,8 @@ impl Statement<'_> {
             xml.text("Id", format_args!("{}-{}", self.heights.start(), self.heights.end()));
             xml.text("CreDtTm", format_time(now_ms));
             xml.within("FrToDt", |xml| {
-                xml.text("FrDtTm", format_time(start));
-                xml.text("ToDtTm", format_time(end));
+                xml.text("FrDtTm", self.time(start));
+                xml.text("ToDtTm", self.time(end));
             });
             self.account(xml, "Acct", self.account);
             let closing = if self.is_final { "CLBD" } else { "ITBD" };
@@ -54,6 +58,14 @@ impl Statement<'_> {
         Ok(xml.finish())
     }
 
+    fn time(&self, time_ms: u64) -> String {
+        let moment = time_ms.try_into().ok().and_then(|it| Timestamp::from_millisecond(it).ok());
+        match moment.map(|it| (it, self.zone.to_offset(it))) {
+            None | Some((_, Offset::UTC)) => format_time(time_ms),
+            Some((moment, offset)) => format!("{:.3}", moment.display_with_offset(offset)),
+        }
+    }
+
     /// `Id` has room for half of an account's id, and the proxy has all of it.
     fn account(&self, xml: &mut Xml, path: &str, account: AccountId) {
         xml.within(path, |xml| {
@@ -68,7 +80,7 @@ impl Statement<'_> {
             xml.text("Tp/CdOrPrtry/Cd", kind);
             xml.amount(self.currency, amount)?;
             xml.text("CdtDbtInd", "CRDT");
-            xml.text("Dt/DtTm", format_time(time_ms));
+            xml.text("Dt/DtTm", self.time(time_ms));
             Ok(())
         })
     }
@@ -78,13 +90,17 @@ impl Statement<'_> {
             true => ["CRDT", "RCDT", "Dbtr"],
             false => ["DBIT", "ICDT", "Cdtr"],
         };
-        let time = format_time(self.times_ms[&entry.height]);
+        let time = self.time(self.times_ms[&entry.height]);
         xml.amount(self.currency, Amount(entry.balance.0.abs_diff(before.0)))?;
         xml.text("CdtDbtInd", direction);
+        let is_return = matches!(entry.outcome, Outcome::Declined | Outcome::Expired);
+        xml.optional("RvslInd", is_return.then_some(true));
         xml.text("Sts/Cd", "BOOK");
         xml.text("BookgDt/DtTm", &time);
         xml.text("ValDt/DtTm", &time);
-        xml.order_id(entry.transfer);
+        // The debit of the same order has the plain id.
+        let has_debit = direction == "CRDT" && (is_return || entry.counterparty == self.account);
+        xml.order_id(entry.transfer, if has_debit { "-C" } else { "" });
         xml.within("BkTxCd/Domn", |xml| {
             xml.text("Cd", "PMNT");
             xml.within("Fmly", |xml| {
@@ -99,7 +115,10 @@ impl Statement<'_> {
             });
             self.account(xml, &format!("RltdPties/{party}Acct"), entry.counterparty);
             if let Some(agent) = self.directory.only_agent(&entry.counterparty) {
-                let kind = if is_bic(agent) { "BICFI" } else { "ClrSysMmbId/MmbId" };
+                let (kind, agent) = match agent {
+                    Listed::Bic(id) => ("BICFI", id),
+                    Listed::Member(id) => ("ClrSysMmbId/MmbId", id),
+                };
                 xml.text(&format!("RltdAgts/{party}Agt/FinInstnId/{kind}"), agent);
             }
             let memo = Some(entry.details.memo.as_bytes()).filter(|it| !it.is_empty());

@@ -59,8 +59,8 @@ impl Xml {
     }
 
     /// The field has room for half of an id. The first half begins with a height.
-    pub fn order_id(&mut self, id: TransferId) {
-        self.text("AcctSvcrRef", &id.to_string()[32..]);
+    pub fn order_id(&mut self, id: TransferId, suffix: &str) {
+        self.text("AcctSvcrRef", format_args!("{}{suffix}", &id.to_string()[32..]));
     }
 
     pub fn finish(mut self) -> String {

@@ -83,7 +83,7 @@ impl App {
             if let Some(open) = self.open_holds.find(id).await {
                 return Ok(open);
             }
-            let _turn = self.hold_reads.acquire().await;
+            let _turn = self.queued_reads.acquire().await;
             Ok(Box::pin(light.hold(id)).await?)
         };
         let (hold, mut state) = in_time(read).await?;

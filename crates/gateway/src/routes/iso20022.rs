@@ -1,17 +1,19 @@
 //! Credit transfers in ISO 20022.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use axum::extract::State;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::ZonedDateTime;
-use keyturn_chain::Outcome;
-use keyturn_client::{Paid, Record};
-use keyturn_iso20022::{Ending, Instruction, MAX_BYTES, Message, Proved, Scheme, Status};
+use keyturn_chain::{Outcome, Reference};
+use keyturn_client::{Paid, Record, ReferenceText};
+use keyturn_iso20022::{Currency, Ending, Instruction, MAX_BYTES, Message, Proved, Scheme, Status};
 use keyturn_payments::period::now_ms;
 use keyturn_serve::extract::{Payload, typed};
 
+use super::pay::conflict;
 use crate::refusal::{Answer, Refusal};
 use crate::wire::ErrorBody;
 use crate::{App, paths};
@@ -22,21 +24,23 @@ const RECEIPTS_AT_ONCE: usize = 32;
 /// Pays each transaction of a pacs.008 once, and answers with a pacs.002 once all have their outcome.
 #[utoipa::path(post, path = paths::ISO_20022, tag = "payments", request_body(content = String, content_type = XML), responses(
     (status = OK, body = String, content_type = XML, description = "A pacs.002.001.10, with ACSC or RJCT for each transaction."),
-    (status = BAD_REQUEST, body = ErrorBody, description = "It is no pacs.008, or a transaction lacks what names it. This request has sent nothing."),
+    (status = BAD_REQUEST, body = ErrorBody, description = "It is no pacs.008, has an element that is refused, or a transaction lacks what names it. This request has sent nothing."),
+    (status = CONFLICT, body = ErrorBody, description = "The payment `first` has the reference of a transaction, and may be that one. The others may be paid."),
 ))]
 pub async fn transfer(State(app): State<Arc<App>>, body: Payload<MAX_BYTES>) -> Answer {
     app.gateway.messaging.require_directory()?;
     if !app.light().has_log_now().await? {
         return Err(Refusal::new(501, "not_configured", "ISO 20022 needs protocol version 5"));
     }
-    let reader = app.clone();
+    let (reader, currency) = (app.clone(), app.gateway.messaging.currency(app.light()).await?);
     // The body counts toward the limit on memory for as long as its transactions wait.
-    let read = move || Ok((reader.plan(&body.bytes)?, body));
+    let read = move || Ok((reader.plan(&body.bytes, &currency)?, body));
     let ((message, plan), _body) = off_thread(read).await?;
-    let paid = join_all(plan.iter().map(|instruction| app.send(instruction))).await;
-    let paid = paid.into_iter().collect::<Answer<Vec<_>>>()?;
-    let statuses = stream::iter(plan.into_iter().zip(paid))
-        .map(|(instruction, paid)| app.status(instruction, paid))
+    let known = app.known_outcomes(&message, &plan).await?;
+    let records = join_all(plan.iter().zip(known).map(|(it, known)| app.outcome(it, known))).await;
+    let records = records.into_iter().collect::<Answer<Vec<_>>>()?;
+    let statuses = stream::iter(plan.into_iter().zip(records))
+        .map(|(instruction, record)| app.status(instruction, record))
         .buffered(RECEIPTS_AT_ONCE);
     let statuses: Vec<_> = statuses.try_collect().await?;
     off_thread(move || Ok(typed(XML, message.report(&statuses, rand::random(), now_ms())))).await
@@ -50,34 +54,92 @@ pub async fn off_thread<T: Send + 'static>(
 }
 
 impl App {
-    fn plan(&self, bytes: &[u8]) -> Answer<(Message, Vec<Instruction>)> {
-        let messaging = &self.gateway.messaging;
+    fn plan(&self, bytes: &[u8], currency: &Currency) -> Answer<(Message, Vec<Instruction>)> {
         let message = Message::parse(bytes).map_err(Refusal::malformed)?;
-        let scheme = Scheme {
-            currency: messaging.currency()?,
-            directory: &messaging.directory,
-            now: ZonedDateTime::now(),
-        };
+        let directory = &self.gateway.messaging.directory;
+        let scheme = Scheme { currency, directory, now: ZonedDateTime::now() };
         let plan = scheme.plan(&message).map_err(Refusal::malformed)?;
+        // The teller would refuse such a transaction only after it has taken the others.
+        for (instruction, number) in plan.iter().zip(1..) {
+            ReferenceText::ordinary(&instruction.reference.to_string()).map_err(|cause| {
+                Refusal::malformed(format_args!("transaction {number}: {cause}"))
+            })?;
+        }
         Ok((message, plan))
     }
 
-    async fn send(&self, instruction: &Instruction) -> Answer<Paid> {
-        let Instruction { reference, action, details, .. } = instruction.clone();
-        self.pay(self.teller().pay_lasting(reference, action, details.memo)).await
+    /// The outcome of each transaction for which no order may be sent.
+    async fn known_outcomes(
+        &self,
+        message: &Message,
+        plan: &[Instruction],
+    ) -> Answer<Vec<Option<Record>>> {
+        let objection = message.objection();
+        let asked = plan.iter().filter(|it| objection.is_some() || it.as_spelled.is_some());
+        let asked =
+            Vec::from_iter(asked.flat_map(|it| [Some(it.reference), it.as_spelled]).flatten());
+        let logged = self.logged(asked).await?;
+        let known = Vec::from_iter(plan.iter().map(|it| {
+            let spelled = it.as_spelled.and_then(|it| logged.get(&it));
+            logged
+                .get(&it.reference)
+                .or(spelled.filter(|it| it.outcome == Outcome::Settled))
+                .copied()
+        }));
+        match objection {
+            Some(cause) if known.contains(&None) => Err(Refusal::malformed(cause)),
+            _ => Ok(known),
+        }
     }
 
-    async fn status(&self, instruction: Instruction, paid: Paid) -> Answer<Status> {
-        let proved = |Record { id, height, outcome }| Proved { id, height, outcome };
-        Ok(instruction.status(match paid {
-            Paid::Now(record) | Paid::Before(record) => Ending::Own(proved(record)),
-            Paid::Conflict(first) if first.outcome == Outcome::Settled => {
-                let receipt =
-                    self.read(async { Ok(self.light().receipt_of(&first).await?) }).await?;
-                Ending::Other(proved(first), Some(receipt.transfer.order.into()))
+    /// The outcomes that the chain's log has for any of `references`.
+    pub(super) async fn logged(
+        &self,
+        mut references: Vec<Reference>,
+    ) -> Answer<HashMap<Reference, Record>> {
+        if references.is_empty() || !self.light().has_log() {
+            return Ok(HashMap::new());
+        }
+        references.sort_unstable();
+        references.dedup();
+        let (mut found, account) = (HashMap::new(), self.teller().account());
+        let read = self.light().log_entries(account, &references, |proof| {
+            found.insert(proof.entry.key.reference, Record::logged(&proof.entry));
+        });
+        self.queued_read(async { Ok(read.await?) }).await?;
+        Ok(found)
+    }
+
+    /// The first outcome of the instruction's reference. It sends the instruction unless that is `known`.
+    async fn outcome(&self, instruction: &Instruction, known: Option<Record>) -> Answer<Record> {
+        if let Some(record) = known {
+            return Ok(record);
+        }
+        let Instruction { reference, action, details, .. } = instruction;
+        let paying = self.teller().pay_lasting(*reference, action.clone(), details.memo.clone());
+        match self.pay(paying).await? {
+            Paid::Now(record) | Paid::Before(record) | Paid::Conflict(record) => Ok(record),
+            Paid::Refused(error) => Err(Refusal::from(error).after_sending()),
+        }
+    }
+
+    async fn status(&self, instruction: Instruction, first: Record) -> Answer<Status> {
+        let proved = Proved { id: first.id, height: first.height, outcome: first.outcome };
+        let ending = match instruction.ending(self.teller().account(), proved) {
+            Some(ending) => ending,
+            None => {
+                let receipt = self.read(async { Ok(self.light().receipt_of(&first).await?) });
+                Ending::Other(proved, Some(receipt.await?.transfer.order.into()))
             }
-            Paid::Conflict(first) => Ending::Other(proved(first), None),
-            Paid::Refused(error) => return Err(error.into()),
-        }))
+        };
+        instruction.status(ending).ok_or_else(|| {
+            conflict(&first, instruction.reference).with(|body| {
+                body.error.message = format!(
+                    "the payment {} has a transaction's reference and amount, and may or may not be \
+                     for the same bank. Look it up, and send the other transactions again without it",
+                    first.id
+                );
+            })
+        })
     }
 }

@@ -82,6 +82,11 @@ async fn outcome(app: &App, Name(text): &Name, which: Which) -> Answer<(Record, 
             Err(Refusal::new(409, "created_needed", cause).with(|body| body.first = Some(first)))
         }
         Found::Unpaid { through } => {
+            if created.is_none()
+                && let Some(receipt) = app.transaction_named(text).await?
+            {
+                return Ok((Record::of(&receipt), Some(Subject::Transfer(receipt.into()))));
+            }
             let proved = format!(
                 "the statement proves that it had no outcome from height {since} through {through}. An \
                  attempt that is under way can still get one"

@@ -28,6 +28,7 @@ pub async fn pay(
 ) -> Answer<Json<PaymentAnswer>> {
     let request = PaymentRequest::parse(&body.bytes).map_err(Refusal::malformed)?;
     app.require_not_ahead(request.created)?;
+    app.require_unused(&request).await?;
     let mut payment = request.payment();
     if let Some(time) = request.hold {
         let (receiver, amount, blocks) = (request.to, request.amount, app.hold_blocks(time).await?);
@@ -58,6 +59,14 @@ impl App {
             return Err(Refusal::new(400, "created_ahead", cause));
         }
         Ok(())
+    }
+
+    /// Refuses what the chain would pay, though the caller has used its reference before.
+    pub(super) async fn require_unused(&self, request: &PaymentRequest) -> Answer<()> {
+        match Box::pin(self.transaction_named(&request.reference.0)).await? {
+            Some(it) => Err(conflict(&Record::of(&it), it.transfer.order.reference)),
+            None => Ok(()),
+        }
     }
 
     /// Answers with what `paying` makes of `payment`.

@@ -47,6 +47,7 @@ struct Read {
     id: AccountId,
     /// What was asked for, which may be more than `part`.
     heights: Heights,
+    zone: TimeZone,
     part: Statement,
     /// Of the first and the last block, and of each that has an entry.
     times: BTreeMap<Height, u64>,
@@ -59,8 +60,10 @@ pub async fn statement(
     Query(asked): Query<Asked>,
     headers: HeaderMap,
 ) -> Answer {
-    let currency =
-        wants_xml(&headers).then(|| app.gateway.messaging.currency().cloned()).transpose()?;
+    let currency = match wants_xml(&headers) {
+        true => Some(app.gateway.messaging.currency(app.light()).await?),
+        false => None,
+    };
     let period = asked.period().map_err(Refusal::malformed)?;
     let _place = app.statements.try_acquire().map_err(|_| Refusal::busy("statements"))?;
     let read =
@@ -121,7 +124,7 @@ impl Read {
         for height in [from, part.through] {
             times.insert(height, light.time(height).await?);
         }
-        Ok(Self { id, heights, part, times })
+        Ok(Self { id, heights, zone: period.zone, part, times })
     }
 
     fn camt(&self, currency: &Currency, directory: &Directory) -> Answer {
@@ -132,6 +135,7 @@ impl Read {
             directory,
             heights: from..=through,
             period_ms: self.times[&from]..=self.times[&through],
+            zone: &self.zone,
             is_final: self.heights.is_closed && through == self.heights.to,
             opening_balance,
             entries,

@@ -1,3 +1,4 @@
+mod fields;
 mod planning;
 mod reading;
 mod schemas;
@@ -40,7 +41,7 @@ impl Bank {
     /// The agents have the accounts 1, 2 and so on.
     fn new(currency: &str, agents: &[&str]) -> Self {
         let mut directory = Directory::default();
-        (1..).zip(agents).for_each(|(byte, it)| directory.insert(it, account(byte)).unwrap());
+        (1..).zip(agents).for_each(|(byte, it)| directory.insert(it, None, account(byte)).unwrap());
         Self { currency: Currency::new(currency, None).unwrap(), directory }
     }
 
@@ -53,7 +54,8 @@ impl Bank {
         let Self { currency, directory } = self;
         let now = "2027-01-05T08:00+11:00[+11:00]".parse().unwrap();
         let scheme = Scheme { currency, directory, now };
-        scheme.plan(&Message::parse(text.as_bytes()).unwrap())
+        let message = Message::parse(text.as_bytes())?;
+        message.objection().map_or_else(|| scheme.plan(&message), Err)
     }
 
     fn only(&self, text: &str) -> Instruction {
@@ -67,6 +69,7 @@ impl Bank {
                 Action::Cancel => Outcome::Rejected(keyturn_chain::Reason::Cancelled),
                 _ => Outcome::Settled,
             })))
+            .unwrap()
         };
         self.plan(text).unwrap().into_iter().map(status).collect()
     }

@@ -1,4 +1,4 @@
-use keyturn_chain::{Action, Height, Order, Outcome, Reason};
+use keyturn_chain::{Action, Details, Height, Memo, Order, Outcome, Reason};
 use keyturn_crypto::Hash;
 use keyturn_iso20022::{Ending, Instruction};
 use rand::rngs::StdRng;
@@ -10,6 +10,12 @@ const MEMBER: &str = "<ClrSysMmbId><MmbId>021000021</MmbId></ClrSysMmbId>";
 
 fn instructing(id: &str, before: &str) -> String {
     edited(before, &format!("<InstdAgt><FinInstnId>{id}</FinInstnId></InstdAgt>{before}"))
+}
+
+/// A transfer of the bank's yesterday, with these times.
+fn within(times: &str) -> String {
+    let due = format!("2027-01-04</IntrBkSttlmDt><SttlmTmReq>{times}</SttlmTmReq>");
+    edited("2025-01-04</IntrBkSttlmDt>", &due)
 }
 
 /// Messages that name their transaction and cannot be paid, each with its reason.
@@ -30,7 +36,11 @@ pub fn faulty() -> Vec<(String, &'static str)> {
         (in_header("<IntrBkSttlmDt>2027-01-06Z</IntrBkSttlmDt>"), "DT01"),
         (in_header("<CtrlSum>12.50000000000000001</CtrlSum>"), "AM10"),
         (in_header(r#"<TtlIntrBkSttlmAmt Ccy="EUR">12</TtlIntrBkSttlmAmt>"#), "AM10"),
-        (in_header(r#"<TtlIntrBkSttlmAmt Ccy="USD">12.5</TtlIntrBkSttlmAmt>"#), "AM03"),
+        (in_header(r#"<TtlIntrBkSttlmAmt Ccy="USD">12.5</TtlIntrBkSttlmAmt>"#), "AM10"),
+        (within("<RjctTm>23:59:59</RjctTm>"), "TM01"),
+        (within("<TillTm>21:00:00Z</TillTm>"), "TM01"),
+        (within("<RjctTm>noon</RjctTm>"), "DT01"),
+        (in_header("<XpryDtTm>2027-01-05T07:59:59</XpryDtTm>"), "TM01"),
         (edited("<NbOfTxs>1", "<NbOfTxs>2"), "AM18"),
     ];
     amounts.map(|it| (edited("12.50", it), "AM12")).into_iter().chain(others).collect()
@@ -59,7 +69,7 @@ fn the_instructed_agent_is_paid_before_the_creditors() {
     for before in ["<Dbtr>", "</GrpHdr>"] {
         assert_eq!(bank.only(&instructing(MEMBER, before)).action, pay(2, 1250));
     }
-    assert!(bank.directory.clone().insert("bbbbfrpp", account(9)).is_err());
+    assert!(bank.directory.clone().insert("bbbbfrpp", None, account(9)).is_err());
 }
 
 #[test]
@@ -96,17 +106,112 @@ fn only_the_uetr_or_the_debtor_agents_own_id_names_a_payment() {
 }
 
 #[test]
-fn a_paid_transaction_stays_paid_whatever_has_changed_and_no_other_passes_for_it() {
-    let Instruction { reference, action, details, .. } = Bank::usual().only(TRANSFER);
-    let first = Order { details, ..Order::new(account(0), reference, Height(9), action) };
-    let settled = Ending::Other(proved(Outcome::Settled), Some(first.into()));
-    let again = |bank: Bank, text: &str| code(&bank.only(text).status(settled.clone()));
-    assert_eq!(again(Bank::new("EUR", &["021000021", "BBBBFRPP"]), TRANSFER), "ACSC");
-    assert_eq!(again(Bank::new("JPY", &[]), TRANSFER), "ACSC");
-    assert_eq!(again(Bank::usual(), &edited("2025-01-04<", "2030-01-04<")), "ACSC");
-    for other in [edited("12.50", "12.51"), edited("EUR", "USD"), instructing(MEMBER, "<Dbtr>")] {
-        assert_eq!(again(Bank::usual(), &other), "AM05");
+fn a_transfer_is_paid_within_its_times_however_they_are_written() {
+    for times in [
+        "<FrTm>24:00:00</FrTm>",
+        "<FrTm>09:00:00.1234567891-01:00</FrTm><RjctTm>21:00:01Z</RjctTm>",
+        "<TillTm>24:00:00.0+00:00</TillTm>",
+    ] {
+        assert_eq!(Bank::usual().codes(&within(times)), ["ACSC"], "{times}");
     }
+}
+
+#[test]
+fn a_member_id_counts_only_in_its_own_clearing_system() {
+    let mut bank = Bank::new("EUR", &["BIRCGB22", "37040044"]);
+    for (id, system, to) in [("062000", None, 1), ("7", Some("gbdsc"), 3), ("7", Some("Own"), 4)] {
+        bank.directory.insert(id, system, account(to)).unwrap();
+    }
+    for (bic, system, id, to) in [
+        ("", "", "062000", Some(1)),
+        ("BIRCGB22LON", "<Cd>GBDSC</Cd>", "062000", Some(1)),
+        ("", "<Cd>AUBSB</Cd>", "062000", None),
+        ("", "<Cd>IENCC</Cd>", "062000", None),
+        ("CEDAAU2S", "", "062000", None),
+        ("COBADEFF", "<Cd>DEBLZ</Cd>", "37040044", Some(2)),
+        ("", "<Cd>PLKNR</Cd>", "37040044", None),
+        ("", "<Cd>GBDSC</Cd>", "7", Some(3)),
+        ("", "<Prtry>own</Prtry>", "7", Some(4)),
+        ("", "<Cd>DEBLZ</Cd>", "7", None),
+        ("", "", "7", None),
+    ] {
+        let member = format!("<ClrSysId>{system}</ClrSysId><MmbId>{id}</MmbId>");
+        let agent = format!("<BICFI>{bic}</BICFI><ClrSysMmbId>{member}</ClrSysMmbId>");
+        let action = bank.only(&instructing(&agent, "<Dbtr>")).action;
+        assert_eq!(action, to.map_or(Action::Cancel, |it| pay(it, 1250)), "{agent}");
+    }
+}
+
+fn order(bank: &Bank, text: &str) -> Order {
+    let Instruction { reference, action, details, .. } = bank.only(text);
+    Order { details, ..Order::new(account(0), reference, Height(9), action) }
+}
+
+/// The answer to `text` once `first` has settled under its reference.
+fn after(first: &Order, bank: &Bank, text: &str) -> &'static str {
+    let settled = Ending::Other(proved(Outcome::Settled), Some(first.clone().into()));
+    bank.only(text).status(settled).as_ref().map_or("none", code)
+}
+
+#[test]
+fn a_paid_transaction_stays_paid_whatever_has_changed_and_no_other_passes_for_it() {
+    let (bank, first) = (&Bank::usual(), &order(&Bank::usual(), TRANSFER));
+    assert_eq!(after(first, &Bank::new("EUR", &["021000021", "BBBBFRPP"]), TRANSFER), "ACSC");
+    assert_eq!(after(first, &Bank::new("JPY", &[]), TRANSFER), "ACSC");
+    assert_eq!(after(first, bank, &edited("2025-01-04<", "2030-01-04<")), "ACSC");
+    assert_eq!(after(first, bank, &within("<RjctTm>10:00:00</RjctTm>")), "ACSC");
+    for other in [edited("12.50", "12.51"), edited("EUR", "USD"), edited("BBBB", "CCCC")] {
+        assert_eq!(after(first, bank, &other), "AM05");
+    }
+    assert_eq!(after(first, bank, &instructing(MEMBER, "<Dbtr>")), "none");
     let cancelled = Ending::Other(proved(Outcome::Rejected(Reason::Cancelled)), None);
-    assert_eq!(code(&Bank::usual().only(TRANSFER).status(cancelled)), "AM05");
+    assert_eq!(code(&bank.only(TRANSFER).status(cancelled).unwrap()), "AM05");
+}
+
+#[test]
+fn no_directory_or_fault_gives_one_transaction_both_statuses() {
+    let ids = ["BBBBFRPP", "BBBBFRPP123", "CCCCFRPP", "021000021"];
+    let banks = Vec::from_iter((0..81).map(|draw: u8| {
+        let mut bank = Bank::new("EUR", &[]);
+        let accounts = [1, 3, 9, 27].map(|place| draw / place % 3);
+        for (id, to) in ids.iter().zip(accounts).filter(|it| it.1 > 0) {
+            bank.directory.insert(id, None, account(to)).unwrap();
+        }
+        bank
+    }));
+    let mut texts = Vec::from_iter(ids[..3].iter().map(|id| edited("BBBBFRPP", id)));
+    texts.push(instructing(MEMBER, "<Dbtr>"));
+    let mut firsts = Vec::from_iter(texts.iter().map(|it| order(&banks[80], it)));
+    firsts.push(Order { details: Details::NONE, ..firsts[0].clone() });
+    for (first, text) in itertools::iproduct!(&firsts, &texts) {
+        let forms = [text.clone(), text.replace("<NbOfTxs>1", "<NbOfTxs>2")];
+        let all = itertools::iproduct!(&banks, &forms).map(|(bank, it)| after(first, bank, it));
+        let all = Vec::from_iter(all);
+        assert_ne!(all.contains(&"ACSC"), all.contains(&"AM05"), "{first:?} {text}");
+    }
+}
+
+#[test]
+fn another_payment_under_an_old_txid_is_a_duplicate_and_a_resend_is_not() {
+    let (bank, named) = (&Bank::usual(), edited(UETR, ""));
+    let first = &order(bank, &named);
+    let mark = &Hash::raw(b"TX-1\nINV-1").to_string()[..8];
+    assert_eq!(first.details.memo.as_bytes(), format!("EUR 12.5 BBBBFRPPXXX #{mark}").as_bytes());
+    assert_eq!(after(first, bank, &named.replace("INV-1", "INV-2")), "AM05");
+    assert_eq!(after(first, bank, &named.replace("Ann", "Anne").replace("2025", "2026")), "ACSC");
+
+    let unnamed = named.replace("INV-1", "NOTPROVIDED");
+    let first = &order(bank, &unnamed);
+    assert_eq!(after(first, bank, &unnamed.replace("Ann Lee", "Cy Fox")), "AM05");
+    assert_eq!(after(first, bank, &unnamed.replace("Ann Lee", "ANN  LEE")), "ACSC");
+}
+
+#[test]
+fn a_payment_with_no_mark_is_known_without_its_block() {
+    let (bank, text) = (&Bank::usual(), edited(UETR, ""));
+    let (mut old, again) = (order(bank, &text), bank.only(&text));
+    old.details.memo = Memo::new(b"EUR 12.5 BBBBFRPPXXX").unwrap();
+    let first = keyturn_iso20022::Proved { id: old.id(), ..proved(Outcome::Settled) };
+    assert_eq!(code(&again.status(again.ending(account(0), first).unwrap()).unwrap()), "ACSC");
+    assert!(bank.only(&text.replace("12.50", "12")).ending(account(0), first).is_none());
 }

@@ -16,8 +16,10 @@ fn a_message_is_the_same_however_it_is_written() {
         edited("</CdtTrfTxInf>", &format!("{supplement}</CdtTrfTxInf>{supplement}")),
     ];
     let wide = format!("\u{feff}{TRANSFER}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let [little, big] = [u16::to_le_bytes, u16::to_be_bytes]
+        .map(|order| TRANSFER.encode_utf16().flat_map(order).collect());
     let latin = TRANSFER.chars().map(|it| it as u8).collect();
-    for bytes in texts.map(String::into_bytes).into_iter().chain([wide, latin]) {
+    for bytes in texts.map(String::into_bytes).into_iter().chain([wide, little, big, latin]) {
         assert_eq!(Message::parse(&bytes), Ok(plain.clone()));
     }
 }

@@ -89,7 +89,7 @@ fn a_statement_is_valid_and_books_only_what_moved() {
         entry(Role::Payer, 1, Outcome::Settled, 95, b"</Ustrd>\0\xff&"),
         entry(Role::Payer, 2, Outcome::Rejected(Reason::UnknownReceiver), 95, b""),
         entry(Role::Receiver, 2, Outcome::Settled, 100, &[0xff; 140]),
-        entry(Role::Receiver, 3, Outcome::Settled, 105, b""),
+        entry(Role::Receiver, 0, Outcome::Settled, 105, b""),
     ];
     let statement = Statement {
         account: account(0),
@@ -97,6 +97,7 @@ fn a_statement_is_valid_and_books_only_what_moved() {
         directory: &bank.directory,
         heights: Height(1)..=Height(9),
         period_ms: 0..=9000,
+        zone: &jiff::tz::TimeZone::fixed(jiff::tz::offset(-5)),
         is_final: true,
         opening_balance: Amount(100),
         entries: &entries,
@@ -110,6 +111,10 @@ fn a_statement_is_valid_and_books_only_what_moved() {
     assert_eq!(after("<CdtDbtInd>")[2..], ["DBIT", "CRDT", "CRDT"]);
     assert_eq!((after("<BICFI>"), after("<MmbId>")), (vec!["BBBBFRPPXXX"], vec!["021000021"]));
     assert!(xml.contains(UETR));
+    assert!(
+        after("<DtTm>").iter().all(|it| it.starts_with("1969-12-31") && it.ends_with("-05:00"))
+    );
+    assert_eq!(after("<AcctSvcrRef>")[1..], ["02".repeat(16), "00".repeat(16) + "-C"]);
     let empty = Statement { entries: &[], is_final: false, ..statement };
     assert_valid("camt.053.001.08", &empty.write(1, 0).unwrap());
     assert!(Statement { opening_balance: Amount(u64::MAX), ..empty }.write(1, 0).is_err());

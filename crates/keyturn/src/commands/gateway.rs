@@ -70,8 +70,8 @@ impl Args {
             let teller = self.from.teller(&source.roots, &client, holders);
             let teller = source.wait_for("the account", &light, teller).await?;
             let standing = async {
-                let standing = light.account(teller.account()).await?.0.standing;
-                Ok(light.asset_terms(standing.asset()).await?)
+                let asset = light.account(teller.account()).await?.0.standing.asset();
+                Ok((asset, light.asset_terms(asset).await?))
             };
             let asset = source.wait_for("its asset", &light, standing).await?;
             let messaging =

@@ -169,3 +169,52 @@ fn a_transaction_that_no_order_can_name_gets_no_status_and_stops_its_message() {
     refused(400, "malformed", post(&gateway, &both.replacen("3f2b", "", 1)));
     assert_eq!(balance(&sandbox), 1000);
 }
+
+#[test]
+fn a_running_gateway_takes_up_the_code_and_decimals_that_its_asset_gets() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
+    let other = Gateway::start(&sandbox, "--from bank --currency USD --directory agents.csv");
+    assert_eq!(statuses(&gateway, &message(&[(1, "0.1")])), "ACSC");
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--asset EUR --decimals 3 --issuer test:0"));
+    assert_eq!(statuses(&gateway, &message(&[(1, "0.1"), (2, "0.1")])), "ACSC ACSC");
+    refused(501, "not_configured", post(&other, &message(&[(3, "0.1")]).replace("EUR", "USD")));
+    assert_eq!(balance(&sandbox), 890);
+}
+
+#[test]
+fn a_refused_message_sends_nothing_and_one_that_was_paid_keeps_its_statuses() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
+    let plain = message(&[(1, "1"), (2, "99")]);
+    let covered = plain.replace("CLRG", "COVE");
+    let of_terms = plain
+        .replace("3f2b8c1e-7a45-4d09-9b6e-000000000002", "ff746572-6d73-4000-8000-000000000002");
+    for text in [&of_terms, &covered] {
+        refused(400, "malformed", post(&gateway, text));
+        assert_eq!(balance(&sandbox), 1000);
+    }
+    assert_eq!([&plain, &covered].map(|it| statuses(&gateway, it)), ["ACSC RJCT AM04"; 2]);
+}
+
+#[test]
+fn a_transaction_is_one_payment_however_its_member_id_is_spelled() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
+    let text = message(&[(1, "1")])
+        .replace("<UETR>3f2b8c1e-7a45-4d09-9b6e-000000000001</UETR>", "")
+        .replace("<BICFI>AAAADEFF</BICFI>", "<ClrSysMmbId><MmbId>alder</MmbId></ClrSysMmbId>");
+    assert_eq!(statuses(&gateway, &text), "ACSC");
+    let paid = gateway.read("/v1/payments/alder%2FTX-1");
+    let again = refused(409, "conflict", gateway.pay(&order("alder/TX-1", 100)));
+    assert_eq!(again["first"]["id"], paid["id"]);
+    assert_eq!(statuses(&gateway, &text.replace("INV-1", "INV-2")), "RJCT AM05");
+
+    ok(gateway.pay(&order("alder/TX-2", 100)));
+    assert_eq!(statuses(&gateway, &text.replace("TX-1", "TX-2")), "ACSC");
+    // These are two payments, since no transaction has made either.
+    ok(gateway.pay(&order("INV/7", 1)));
+    refused(404, "unpaid", gateway.get("/v1/payments/inv%2F7"));
+    ok(gateway.pay(&order("inv/7", 1)));
+    assert_eq!(balance(&sandbox), 798);
+}

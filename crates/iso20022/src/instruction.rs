@@ -1,0 +1,123 @@
+//! A transaction's order, and what the chain's answer means for it.
+
+use keyturn_chain::{
+    AccountId, Action, Amount, Details, Height, Order, Outcome, Reason, Reference, TransferId,
+};
+
+use crate::directory::Agent;
+use crate::report::{Code, Fault, Status};
+use crate::summary::Summary;
+
+/// The order that pays a transaction, or that cancels it. It is lasting in any account, since a resend
+/// need keep no time.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Instruction {
+    pub reference: Reference,
+    /// The reference with the debtor agent's member id as the message spells it, if that is another.
+    /// A bank may have paid the transaction under it by another route.
+    pub as_spelled: Option<Reference>,
+    pub action: Action,
+    pub details: Details,
+    /// Why it is cancelled.
+    pub(crate) fault: Option<Fault>,
+    pub(crate) intent: Intent,
+}
+
+/// What a transaction asks for, as far as that can be read, and whether or not it can be paid now.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct Intent {
+    pub summary: Option<Summary>,
+    pub agent: Agent,
+    pub amount: Option<Amount>,
+    pub receiver: Option<AccountId>,
+}
+
+/// The outcome of an order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Proved {
+    pub id: TransferId,
+    pub height: Height,
+    pub outcome: Outcome,
+}
+
+/// What the chain has proved of an instruction's reference.
+#[derive(Debug, Clone)]
+pub enum Ending {
+    Own(Proved),
+    /// Another order has it. That order must be given if it has settled.
+    Other(Proved, Option<Box<Order>>),
+}
+
+impl Instruction {
+    /// `None` if a payment has settled under its reference that may or may not be this one.
+    pub fn status(&self, ending: Ending) -> Option<Status> {
+        let (proved, cause) = match ending {
+            Ending::Other(first, order) if first.outcome == Outcome::Settled => {
+                let cause = "another payment has settled under its UETR or TxId";
+                return Some(match self.intent.is_met_by(&order.expect("it has settled"))? {
+                    true => Status::Settled(first),
+                    false => Status::Rejected(Code::Duplicate.because(cause), Some(first)),
+                });
+            }
+            Ending::Own(proved) | Ending::Other(proved, _) => match proved.outcome {
+                Outcome::Settled => return Some(Status::Settled(proved)),
+                Outcome::Rejected(reason) => (Some(proved), refusal(reason, &ending)),
+                Outcome::Held | Outcome::Declined | Outcome::Expired => {
+                    (Some(proved), Code::Duplicate.because("a hold has used its UETR or TxId"))
+                }
+            },
+        };
+        Some(Status::Rejected(self.fault.clone().unwrap_or(cause), proved))
+    }
+
+    /// What the outcome `first` of its reference is to it. `None` if that takes the order's block.
+    pub fn ending(&self, sender: AccountId, first: Proved) -> Option<Ending> {
+        let bare = Order::new(sender, self.reference, first.id.last_valid(), self.action.clone());
+        let mut order = Order { details: self.details.clone(), ..bare };
+        if order.id() == first.id {
+            return Some(Ending::Own(first));
+        } else if first.outcome != Outcome::Settled {
+            return Some(Ending::Other(first, None));
+        }
+        // Release 0.4.0 wrote no mark.
+        order.details.memo = Summary { mark: None, ..self.intent.summary.clone()? }.memo();
+        (order.id() == first.id).then(|| Ending::Other(first, Some(order.into())))
+    }
+}
+
+impl Intent {
+    /// Another gateway may have another directory. So no answer that rests on the directory is ever
+    /// "no", since that could follow a "yes".
+    fn is_met_by(&self, order: &Order) -> Option<bool> {
+        let (Action::Pay { receiver, amount }, Some(own)) = (&order.action, &self.summary) else {
+            return Some(false);
+        };
+        let has_receiver = self.receiver == Some(*receiver);
+        let has_amount = self.amount == Some(*amount);
+        match Summary::read(&order.details.memo) {
+            Some(paid) if (&paid.currency, paid.sum) == (&own.currency, own.sum) => {
+                if paid.mark.zip(own.mark.as_ref()).is_some_and(|(paid, own)| paid != *own) {
+                    Some(false)
+                } else if self.agent.ids().any(|id| id == paid.agent) {
+                    Some(true)
+                } else if self.agent.is_other_than(&paid.agent) {
+                    (!has_receiver).then_some(false)
+                } else {
+                    has_receiver.then_some(true)
+                }
+            }
+            _ if has_amount => has_receiver.then_some(true),
+            _ => Some(false),
+        }
+    }
+}
+
+fn refusal(reason: Reason, ending: &Ending) -> Fault {
+    match (ending, reason) {
+        (Ending::Other(..), _) => Code::Duplicate
+            .because("its UETR or TxId was rejected before, so a new try needs a new one"),
+        (_, Reason::InsufficientFunds) => Code::InsufficientFunds.because(reason),
+        (_, Reason::UnknownReceiver) => Code::UnknownAgent.because(reason),
+        _ => Code::Narrative.because(reason),
+    }
+}

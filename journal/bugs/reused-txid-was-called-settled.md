@@ -1,0 +1,18 @@
+# A new payment under an old TxId got ACSC
+
+**Found by** a tester of outside formats. Two transactions with no UETR had one `TxId`, amount and bank, and other customers. Both got `ACSC`, and one was paid.
+
+**Cause.** The memo had only the currency, amount and agent. ISO 20022 lets a bank use a `TxId` again after an agreed time.
+
+**Fix.** The memo of a transaction with no UETR ends in 32 bits of a hash of its `TxId` and `EndToEndId`. If the latter is `NOTPROVIDED`, the hash covers the customers. Another hash gives `AM05`.
+
+| Option | Verdict |
+|---|---|
+| Put more fields in the reference | Every resend of an earlier payment would pay again |
+| Compare the settlement date with the payment's block | A bank may date a resend anew, and would get `RJCT` for a paid transaction |
+| Mark transactions with a UETR too | A UETR is unique by its definition. Leaving those orders as they were keeps them the same at gateways of both releases |
+
+**Cost.** A payment of release 0.4.0 has no mark, so a reuse of its `TxId` with the same amount and bank still passes for a resend. So does a reused UETR.
+A gateway of 0.4.0 knows a marked payment only by its receiver and amount. With another directory or a faulty group header, it rejects the resend.
+
+**Tests.** `another_payment_under_an_old_txid_is_a_duplicate_and_a_resend_is_not`, `a_payment_with_no_mark_is_known_without_its_block`.
