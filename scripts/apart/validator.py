@@ -21,6 +21,7 @@ def start(machine: Machine) -> None:
     home = machine.data / "home"
     shutil.copytree(machine.net / f"node{machine.index}", home)
     shutil.copytree(machine.net / "snapshots", home / "data/snapshots")
+    machine.call("record", "keyturn", "record", "declare-unused", "--home", "home")
     # A later loss of power would leave the copies empty.
     os.sync()
     run_until_voting(machine)

@@ -9,7 +9,7 @@ from pathlib import Path
 from random import Random
 
 from ..driver import files, network, store, vault
-from ..program import binary, say
+from ..program import binary, keyturn, say
 from ..record import now
 from .layout import VAULT, Layout, copy_privately, listening
 from .plan import ACT_S, SKEW_S, Plan, Step, sleep_until
@@ -29,6 +29,7 @@ class Host:
         if not self._home.exists():
             copy_privately(self._directory / f"node{self._node}", self._home)
             self._configure(self._layout.config(self._node, self._node, []))
+            await keyturn("record", "declare-unused", "--home", self._home)
             os.sync()
         self._process = self._start()
         try:

@@ -15,7 +15,7 @@ from random import Random
 from typing import Any
 from urllib.request import ProxyHandler, build_opener
 
-from ..program import Stuck, binary, say, tool, until
+from ..program import Stuck, binary, keyturn, say, tool, until
 from ..record import COMMIT_LIMIT_S
 from . import files, loopback, store
 from .hosts import Hosts
@@ -105,6 +105,8 @@ class Network:
         for node in self.nodes:
             first = self.home(node).rename(self.directory / "first")
             await self.install(node, first, first / "data")
+            if not release:
+                await keyturn("record", "declare-unused", "--home", self.home(node))
             shutil.rmtree(first)
 
     def start(self, nodes: list[int]) -> None:

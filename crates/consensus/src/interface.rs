@@ -21,19 +21,12 @@ pub struct Start {
     pub signed: Vec<Vote>,
     /// Whether that record is marked as lost, and so may lack votes.
     pub record_lost: bool,
-    pub unused: Unused,
+    /// While the record has never held a vote: the fingerprints of the keys that were made with it,
+    /// if it says nothing of other keys.
+    pub fresh_keys: Vec<Hash>,
     pub guarding: Guarding,
     /// Those of its guard, which are on disk. With none, it claims no seat.
     pub ids: Option<SeatIds>,
-}
-
-/// What is known of a signing record that has never held a vote.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct Unused {
-    /// The fingerprints of the keys that were made with it, if it says nothing of other keys.
-    pub fresh_keys: Vec<Hash>,
-    /// Whether it is lost only since it is a copy, as in a home that was made on another machine.
-    pub is_copy: bool,
 }
 
 /// What a signer's guard, whose votes were merged into the signing record, says of that record.

@@ -18,7 +18,7 @@ pub use guard::{
     Allowed, AnswerRequest, NoticeRequest, Refusal, Seat, SeatIds, Signer, VoteRequest, Warrant,
     keeps_from, notice_verdict, verdict,
 };
-pub use interface::{Action, Guarding, Input, NextSeat, Proposal, Standing, Start, Unused};
+pub use interface::{Action, Guarding, Input, NextSeat, Proposal, Standing, Start};
 pub use machine::Core;
 pub use restart::{
     Answer, CLAIM_PATIENCE, Inquiry, PastVotes, Report, SILENT_HEIGHTS, SeatClaim, VerifiedAnswer,

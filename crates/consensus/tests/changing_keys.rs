@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use common::{ME, Process, key};
 use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
-use keyturn_consensus::{Guarding, Input, NextSeat, Standing, Unused};
+use keyturn_consensus::{Guarding, Input, NextSeat, Standing};
 use keyturn_crypto::Keyring;
 
 const OPEN: Height = Height(5);
@@ -59,21 +59,18 @@ fn votes_by_the_keys_that_it_is_to_replace_are_not_held_against_a_process() {
 fn a_record_that_was_made_for_new_keys_does_not_vouch_for_the_old_ones() {
     for (made, standing) in [(ME, Standing::Voting), (OTHER_KEY, Standing::HeldBack)] {
         let fresh_keys = vec![key(made).public().fingerprint()];
-        let mut process = Process::start(OPEN, |start| start.unused.fresh_keys = fresh_keys);
+        let mut process = Process::start(OPEN, |start| start.fresh_keys = fresh_keys);
         process.stall([(0, false), (1, false)]);
         assert_eq!(process.core.standing(), standing);
     }
 }
 
 #[test]
-fn a_copy_of_a_home_that_has_never_signed_resumes_only_at_the_first_block() {
-    for (open, standing) in [(Height(1), Standing::Voting), (Height(2), Standing::HeldBack)] {
-        let mut process = Process::start(open, |start| {
-            start.record_lost = true;
-            start.unused = Unused { is_copy: true, ..Unused::default() };
-        });
+fn a_lost_record_with_no_vote_is_held_back_even_at_the_first_block() {
+    for open in [Height(1), Height(2)] {
+        let mut process = Process::start(open, |start| start.record_lost = true);
         process.stall([(0, true), (1, true)]);
-        assert_eq!(process.core.standing(), standing);
+        assert_eq!(process.core.standing(), Standing::HeldBack);
         process.core.step(Input::Resume);
         assert!(process.core.is_voting());
     }
@@ -126,7 +123,7 @@ fn a_record_does_not_vouch_for_keys_that_took_the_seat_while_it_was_away() {
 #[test]
 fn an_unused_record_that_has_only_replayed_its_seat_vouches_for_no_later_one() {
     let mut process = Process::start(Process::before_handover(0), |start| {
-        start.unused.fresh_keys = vec![key(ME).public().fingerprint()];
+        start.fresh_keys = vec![key(ME).public().fingerprint()];
     });
     process.give_keys([ME, OTHER_KEY]);
     process.hand_over_to_key(OTHER_KEY);
@@ -138,7 +135,7 @@ fn an_unused_record_that_has_only_replayed_its_seat_vouches_for_no_later_one() {
 #[test]
 fn a_record_that_has_voted_with_its_first_keys_goes_on_with_later_ones() {
     let mut process = Process::start(Process::before_handover(4), |start| {
-        start.unused.fresh_keys = vec![key(ME).public().fingerprint()];
+        start.fresh_keys = vec![key(ME).public().fingerprint()];
     });
     process.give_keys([ME, OTHER_KEY]);
     process.pass(4, false);
@@ -195,7 +192,6 @@ fn a_key_that_is_on_no_list_counts_only_if_it_has_signed_the_last_vote() {
 fn an_earlier_releases_empty_record_serves_no_seat_that_it_only_replays() {
     let mut process = Process::start(Process::before_handover(4), |start| {
         start.record_lost = true;
-        start.unused = Unused { is_copy: true, ..Unused::default() };
         start.signer = Arc::new(Keyring(vec![key(OTHER_KEY)]));
     });
     process.pass(4, false);
@@ -210,7 +206,7 @@ fn in_a_needed_new_seat(made: u32, has_heard_a_quorum: bool) -> (bool, bool) {
     let fingerprints = |id| vec![key(id).public().fingerprint()];
     let blocks = if has_heard_a_quorum { 4 } else { 0 };
     let mut process = Process::start(Process::before_handover(blocks), |start| {
-        start.unused.fresh_keys = fingerprints(made);
+        start.fresh_keys = fingerprints(made);
         start.signer = Arc::new(Keyring(vec![key(made), key(OTHER_KEY)]));
     });
     process.pass(blocks, true);

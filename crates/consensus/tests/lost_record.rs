@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use common::{Process, key, schedule};
 use keyturn_chain::{Ballot, Height, Occupant, Round, SeatId, Statement, ValidatorId, Vote};
-use keyturn_consensus::{Core, Guarding, Input, Report, Standing, Start, Unused};
+use keyturn_consensus::{Core, Guarding, Input, Report, Standing, Start};
 use keyturn_crypto::{Keyring, Signer};
 
 const ME: ValidatorId = ValidatorId(6);
@@ -29,7 +29,7 @@ fn the_mark_outlasts_a_vote_that_a_copy_signed_after_this_process_had_started() 
         nonce: [0; 16],
         signed: Vec::new(),
         record_lost: false,
-        unused: Unused::default(),
+        fresh_keys: Vec::new(),
         guarding: Guarding::None,
         ids: None,
     });

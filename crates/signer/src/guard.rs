@@ -231,11 +231,6 @@ impl<L: GuardLog> Guard<L> {
         self.require_working()?;
         self.held.check(&statement, warrant)?;
         let height = statement.height;
-        if self.coverage == Coverage::UnusedCopy {
-            // Rule R12 trusts such a copy at the first block, and nowhere else.
-            let is_first = height == Height::GENESIS.next();
-            self.cover(if is_first { Coverage::All } else { Coverage::Unknown })?;
-        }
         if !self.fresh_keys.is_empty()
             && keys.keys().iter().all(|key| !self.fresh_keys.contains(&key.fingerprint()))
         {

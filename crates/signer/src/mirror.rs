@@ -46,10 +46,11 @@ impl Mirrored {
     /// Gives all that either file holds, once both hold it, and how much that is.
     pub fn open(dir: &Path) -> Result<(Self, Recovered, Label)> {
         let [record_path, copy_path] = Self::paths(dir);
+        SigningRecord::require_telling_disk(dir)?;
         let mut found = SigningRecord::find(dir)?;
         ensure!(
             !found.recovered.lost,
-            "the guard {} is missing or damaged; see \"A lost guard\" in docs/signer.md",
+            "the guard {} is missing or damaged, or was sent away; see \"A lost guard\" in docs/signer.md",
             record_path.display()
         );
         let named = || copy_path.display().to_string();

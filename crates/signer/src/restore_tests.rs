@@ -9,9 +9,7 @@ use keyturn_chain::{
     Weight,
 };
 use keyturn_consensus::Warrant;
-use keyturn_consensus::{
-    Action, Core, Input, PastVotes, Proposal, Report, Standing, Start, Unused,
-};
+use keyturn_consensus::{Action, Core, Input, PastVotes, Proposal, Report, Standing, Start};
 use keyturn_crypto::{Hash, Keyring, Scheme, SecretKey, Suite};
 use keyturn_storage::{Log, Record, Recovered};
 use keyturn_store::{Keeper, Label, SigningRecord};
@@ -68,7 +66,7 @@ impl Node {
             nonce: [1; 16],
             signed: recovered.votes().cloned().collect(),
             record_lost: recovered.lost,
-            unused: Unused { fresh_keys: recovered.fresh_keys, ..Unused::default() },
+            fresh_keys: recovered.fresh_keys,
             guarding: tenure.guarding(),
         });
         core.step(Input::Open(OPEN, schedule.clone(), None));
@@ -126,10 +124,14 @@ fn guard_of(coverage: Coverage, newest: Height) -> (TempDir, Guard) {
 
 fn copy_of(dir: &TempDir) -> TempDir {
     let copy = TempDir::new().unwrap();
-    for file in fs::read_dir(dir).unwrap().map(Result::unwrap) {
-        fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
-    }
+    copy_files(dir, &copy);
     copy
+}
+
+fn copy_files(from: &TempDir, to: &TempDir) {
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), to.path().join(file.file_name())).unwrap();
+    }
 }
 
 fn restarted((dir, guard): (TempDir, Guard)) -> (TempDir, Guard) {
@@ -377,4 +379,33 @@ fn a_node_that_starts_before_its_signer_still_names_its_last_vote() {
     signer.lease().renew(tenure.claim(false, false, PastVotes::default())).unwrap();
     drop(standby);
     assert_eq!(take(&mut signer.lease()).1.coverage, Coverage::Unknown);
+}
+
+#[test]
+fn a_node_that_hears_a_rival_vote_has_that_to_tell_its_signer() {
+    let mut node = Node::served_by(&restarted(guard_up_to(OPEN)).1);
+    let (inquiry, committee) = (node.core.inquiry(), node.schedule.newest().hash());
+    let (voting, record_lost, shown) = (true, false, Vec::new());
+    let report =
+        Report { inquiry, signer: ME, open_height: OPEN, committee, voting, record_lost, shown };
+    let answer = report.sign(node.schedule.network(), &key(ME.0).into());
+    node.core.step(Input::Answer(answer.verify(&node.schedule).unwrap()));
+    assert!(node.core.past_votes().were_lacking);
+}
+
+#[test]
+fn a_guard_whose_backup_is_written_over_it_in_place_is_held_back_in_a_stall() {
+    let (dir, mut guard) = guard_up_to(OPEN.back(1));
+    let backup = copy_of(&dir);
+    prepare(&mut guard, OPEN);
+    copy_files(&backup, &dir);
+    assert_eq!(Node::served_by(&restarted((dir, guard)).1).in_a_stall(), Standing::HeldBack);
+}
+
+#[test]
+fn a_vote_at_the_first_block_does_not_make_the_copy_of_an_unused_guard_intact() {
+    let backup = copy_of(&guard_up_to(Height::GENESIS).0);
+    let mut guard = Guard::open(backup.path()).unwrap();
+    prepare(&mut guard, Height(1));
+    assert_eq!(guard.guarded().coverage, Coverage::Unknown);
 }

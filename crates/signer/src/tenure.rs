@@ -52,8 +52,7 @@ impl Tenure {
         let Some(Renewal::Taken(keyring, guarded)) = renewal else {
             return Ok(Self { untold_vote, ..Self::default() });
         };
-        let (coverage, is_unused) =
-            (coverage_beside(&guarded, recovered), recovered.votes().next().is_none());
+        let coverage = coverage_beside(&guarded, recovered);
         let finding = match (guarded.coverage, coverage) {
             (_, Coverage::All) => Finding::SeemsIntact,
             (Coverage::All, _) => Finding::LacksVotes,
@@ -71,7 +70,6 @@ impl Tenure {
             Coverage::UnusedCopy | Coverage::Unknown => (Guarding::Partial, true),
         };
         if coverage != Coverage::SinceMade {
-            recovered.is_unused_copy = coverage == Coverage::UnusedCopy && is_unused;
             recovered.fresh_keys = guarded.fresh_keys;
         }
         let is_held = |vote: &Vote| recovered.votes().any(|own| own.statement == vote.statement);

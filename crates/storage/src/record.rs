@@ -38,8 +38,6 @@ pub struct Recovered {
     pub records: Vec<Record>,
     /// A record that was missing, damaged or copied is marked as lost, durably, before it is handed over.
     pub lost: bool,
-    /// Whether it is lost only since it is a copy of a record that had never held a vote.
-    pub is_unused_copy: bool,
     /// While it holds no vote: the keys that were made with it, if it says nothing of others.
     pub fresh_keys: Vec<Hash>,
     /// The keys at hand that it is not known to speak for.

@@ -16,15 +16,21 @@ pub enum Coverage {
     All,
     /// Those since it was made. Its keys may have signed before that.
     SinceMade,
-    /// It is a copy of one that had never signed. It may have been moved, or put back.
+    /// The same as `Unknown`. Releases up to 0.4.0 wrote it for a copy of one that had never signed.
     UnusedCopy,
     /// It was reset or copied.
     Unknown,
 }
 
+impl Coverage {
+    pub fn is_unknown(self) -> bool {
+        matches!(self, Self::UnusedCopy | Self::Unknown)
+    }
+}
+
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Label {
-    /// A node's record uses this only until its first vote, and otherwise its mark of being lost.
+    /// A node's record has its mark of being lost in place of this.
     pub coverage: Coverage,
     /// The signer that last served the node, and so may have served others. A guard names its own.
     pub signer: Option<Hash>,
@@ -56,9 +62,21 @@ impl FileId {
         Ok(STABLE_FILE_SYSTEMS.contains(&kind).then_some(id))
     }
 
+    /// An inode alone is given out again, as to a backup that takes a deleted file's place.
+    pub fn is_unique(self) -> bool {
+        self.born_ns.is_some()
+    }
+
+    /// Whether `path` is another file than the one that it was `made_as`. One that was made with no
+    /// id, and has one now, has come from another file system.
+    pub fn is_another(made_as: Option<Self>, path: &Path) -> io::Result<bool> {
+        let now = Self::of(path)?;
+        Ok(made_as.map_or(now.is_some(), |id| id.differs_from(now)))
+    }
+
     /// Whether a file that had this id when it was made is another now. A file system that gives
     /// no id cannot hold a file that was made with one.
-    pub fn differs_from(self, now: Option<Self>) -> bool {
+    fn differs_from(self, now: Option<Self>) -> bool {
         // Release 0.3 stored a zero as it was given.
         let born = |id: Self| id.born_ns.filter(|ns| *ns != 0);
         now.is_none_or(|now| {

@@ -65,7 +65,6 @@ impl Found {
                 path.display()
             )));
         }
-        let was_sound = !recovered.lost || label.coverage != Coverage::All;
         let doubt = match keeper {
             Keeper { validator: None, .. } => Some("is a follower's"),
             _ if is_foreign => Some("was kept for another network"),
@@ -81,14 +80,13 @@ impl Found {
             recovered.lost = true;
         }
         recovered.lost |= is_unplaced;
-        recovered.is_unused_copy = recovered.lost && is_unused && was_sound && doubt.is_none();
         recovered.fresh_keys = if is_unused { label.fresh_keys } else { Vec::new() };
         let stored = recovered.ids.take().filter(|_| doubt.is_none() && !is_copy);
         // A signer offers ids of its own. Beside one, this record only keeps those from before.
         let has_ids = keeper.validator.is_some() && (keeper.signer.is_none() || stored.is_some());
         recovered.ids = has_ids.then(|| SeatIds::start(stored, random));
         let label = Label {
-            coverage: if recovered.is_unused_copy { Coverage::UnusedCopy } else { Coverage::All },
+            coverage: Coverage::All,
             signer: keeper.signer,
             fresh_keys: recovered.fresh_keys.clone(),
             network: Some(keeper.network),
@@ -107,7 +105,7 @@ impl Found {
         let Self { mut recovered, label, is_copy } = self;
         let is_empty = recovered.records.is_empty();
         // An earlier release's guard does not say whether it was reset, or its keys imported.
-        let unlabelled = if is_empty { Coverage::UnusedCopy } else { Coverage::All };
+        let unlabelled = if is_empty { Coverage::Unknown } else { Coverage::All };
         let label = label.unwrap_or(Label { coverage: unlabelled, ..Label::default() });
         let is_anothers = label.signer.is_some() && label.signer != signer;
         if is_anothers || is_copy {
@@ -116,12 +114,8 @@ impl Found {
             recovered.ids = None;
         }
         recovered.ids = Some(SeatIds::start(recovered.ids, random));
-        let coverage = match label.coverage {
-            _ if is_anothers => Coverage::Unknown,
-            coverage if !is_copy => coverage,
-            coverage if is_empty && coverage != Coverage::Unknown => Coverage::UnusedCopy,
-            _ => Coverage::Unknown,
-        };
+        let is_unknown = is_anothers || is_copy || label.coverage.is_unknown();
+        let coverage = if is_unknown { Coverage::Unknown } else { label.coverage };
         let fresh_keys =
             if is_empty && coverage == Coverage::All { label.fresh_keys } else { Vec::new() };
         (

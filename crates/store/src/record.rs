@@ -10,10 +10,13 @@
 //! frame that was synced, and a record that ends before that one is lost.
 //!
 //! A backup that was put back looks whole too. So each start makes a new file, whose first page names
-//! that very file, and a record that names another is lost.
+//! that very file, and a record that names another is lost. The mark does the same between two starts.
 //!
 //! The first page also has the seat ids of that start, after the label. Release 0.3 ignores them, and
 //! writes a file with none, which then rightly speaks for no id.
+
+mod mark;
+mod moving;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -30,14 +33,18 @@ use keyturn_crypto::Hash;
 use keyturn_storage::{Log, Record, Recovered};
 use keyturn_verdict::{SeatIds, Warrant};
 
+use self::mark::Mark;
 use crate::durable;
 use crate::frame::{Framing, Head, Kind, Preamble};
 use crate::label::{FileId, Label};
 use crate::opening::{Found, Keeper};
-use crate::small_files::Mark;
 use crate::staging::Stage;
 
 const KIND: Kind = *b"sign";
+
+/// Set to 1, it lets a record be kept where a copy of it could pass for the original. It is no setting,
+/// since earlier releases refuse those that they do not know.
+const TRUST_VARIABLE: &str = "KEYTURN_TRUST_FILE_SYSTEM";
 
 /// No two frames share a page, since a power cut may spoil all of a page that is being written.
 const PAGE_BYTES: usize = 4096;
@@ -103,19 +110,12 @@ pub struct SigningRecord {
     id_notes: Option<IdNotes>,
     discard_below: Height,
     buffer: Vec<u8>,
-    /// With the preamble's owner, which tells this file from those of other starts. A draft has none.
-    mark: Option<(Mark<Synced>, Hash)>,
+    /// A draft has none.
+    mark: Option<Mark>,
 }
 
 /// What follows the preamble.
 type Labelled = (Label, Option<FileId>);
-
-/// The owner of a record's preamble, and the number of a frame that was synced in it.
-type Synced = (Hash, u64);
-
-fn open_mark(data: &Path) -> io::Result<(Mark<Synced>, Option<Synced>)> {
-    Mark::open(&data.join("signing.mark"), Preamble::new(*b"sigm", Hash::default()))
-}
 
 impl SigningRecord {
     /// The record's file in the data directory `data`.
@@ -179,11 +179,41 @@ impl SigningRecord {
     pub fn open(data: &Path, keeper: Keeper) -> io::Result<(Self, Recovered)> {
         let path = Self::path(data);
         let needs_none = keeper.validator.is_none() && !path.exists();
-        let found = if needs_none { Self::read(data)?.0 } else { Self::find(data)? };
+        if keeper.validator.is_some() && keeper.signer.is_none() {
+            Self::require_telling_disk(data)?;
+        }
+        let mut found = if needs_none { Self::read(data)?.0 } else { Self::find(data)? };
+        // The signer's guard vouches for such a node, so it loses little with its own record.
+        found.is_copy |= keeper.signer.is_some() && !Self::is_on_telling_disk(data)?;
         let (recovered, label) = found.open_for_node(keeper, rand::random(), &path)?;
         // The last frame may be only in the kernel's cache, and after a failed sync Linux no longer
         // means to write it. Writing it again in place could tear one that is durable already.
         Ok((Self::create(data, &recovered, &label)?, recovered))
+    }
+
+    /// Fails if a backup that was copied into `data` could pass for the record itself.
+    pub fn require_telling_disk(data: &Path) -> io::Result<()> {
+        if Self::is_on_telling_disk(data)? {
+            return Ok(());
+        }
+        Err(io::Error::other(format!(
+            "{} is on a file system that cannot tell a file from its copy, so a restored backup \
+             could vote twice. Use ext4, XFS, Btrfs, F2FS or ZFS with birth times. Or, if no copy \
+             of it will ever be started, set {TRUST_VARIABLE}=1",
+            data.display()
+        )))
+    }
+
+    fn is_on_telling_disk(data: &Path) -> io::Result<bool> {
+        if std::env::var_os(TRUST_VARIABLE).is_some_and(|it| it == "1") {
+            return Ok(true);
+        }
+        // Only a new file shows it, since a tool that builds disk images may leave out birth times.
+        let draft = Self::path(data).with_extension(durable::DRAFT);
+        durable::create_dir(data)?;
+        let id = File::create(&draft).and_then(|_| FileId::of(&draft));
+        durable::discard(&draft);
+        Ok(id?.is_some_and(FileId::is_unique))
     }
 
     /// Reads the record, and keeps a copy of it if it is damaged. Follow it with [`Self::create`].
@@ -205,12 +235,9 @@ impl SigningRecord {
         let preamble = Preamble::parse(&path, KIND, &bytes)?;
         let scan = preamble.map(|preamble| Scan::of(preamble.framing(), &bytes));
         let Scan { mut recovered, whole, last, id_notes } = scan.unwrap_or_default();
-        durable::create_dir(data)?;
-        let is_cut = open_mark(data)?
-            .1
-            .zip(preamble)
-            .is_some_and(|((owner, synced), preamble)| owner == preamble.owner && last < synced);
-        let Some(preamble) = preamble.filter(|_| whole && !is_cut) else {
+        let marked = preamble.map(|it| Mark::new(data, it.owner).read()).transpose()?;
+        let marked = marked.unwrap_or_default();
+        let Some(preamble) = preamble.filter(|_| whole && last >= marked.synced) else {
             recovered.lost = true;
             return Ok((Found { recovered, label: None, is_copy: false }, Some(bytes)));
         };
@@ -218,15 +245,14 @@ impl SigningRecord {
         let frame = preamble.framing().split(place);
         let (label, is_copy) =
             match frame.map(|(_, payload)| borsh::from_slice::<Labelled>(payload)) {
-                Some(Ok((label, None))) => (Some(label), false),
-                Some(Ok((label, Some(id)))) => (Some(label), id.differs_from(FileId::of(&path)?)),
+                Some(Ok((label, made_as))) => (Some(label), FileId::is_another(made_as, &path)?),
                 // Earlier releases left this place blank. A spoilt label may have named another file.
                 _ => (None, place[..Head::BYTES].iter().any(|byte| *byte != 0)),
             };
         let rest = frame.map(|(_, payload)| &place[Head::BYTES + payload.len()..]);
         let ids = rest.and_then(|rest| borsh::from_slice(preamble.framing().split(rest)?.1).ok());
         recovered.ids = ids.map(|ids| id_notes.apply_to(ids));
-        Ok((Found { recovered, label, is_copy }, None))
+        Ok((Found { recovered, label, is_copy: is_copy || marked.is_copy }, None))
     }
 
     fn empty(file: File, framing: Framing) -> Self {
@@ -280,13 +306,12 @@ impl SigningRecord {
             old.sync_data()?;
         }
         record.file = OpenOptions::new().write(true).open(&path)?.into();
-        record.mark = Some((open_mark(data)?.0, preamble.owner));
+        record.mark = Some(Mark::new(data, preamble.owner));
         record.mark_synced().map(|()| record)
     }
 
     fn mark_synced(&self) -> io::Result<()> {
-        let Some((mark, owner)) = &self.mark else { return Ok(()) };
-        mark.write(&(*owner, self.next_number - 1))
+        self.mark.iter().try_for_each(|mark| mark.write(self.next_number - 1))
     }
 
     /// Writes and syncs a frame, and returns its start and its length.

@@ -31,7 +31,7 @@ use crate::{Action, SeatIds, Standing, Start, Warrant};
 pub struct PastVotes {
     /// The height from which none of them can have signed, while the seat is vacant.
     pub settled_from: Option<Height>,
-    /// Whether a peer has shown one that its record lacked, or its keys have come from elsewhere.
+    /// Whether its record has proved to be rolled back or to lack one, or its keys have come from elsewhere.
     pub were_lacking: bool,
 }
 
@@ -60,6 +60,8 @@ struct Findings {
     last_lacked: Option<Height>,
     /// Whether it has been seated with keys that may have signed elsewhere.
     has_foreign_keys: bool,
+    /// Whether a record that had passed for intact has proved not to be (rule S3).
+    was_rolled_back: bool,
 }
 
 impl Findings {
@@ -75,6 +77,7 @@ impl Findings {
     /// speaks for no earlier process.
     fn doubt(&mut self, was_known: bool, scene: &mut Scene<'_>) {
         scene.own.mark_lost(true, scene.actions);
+        self.was_rolled_back |= !was_known;
         if let Some(ids) = self.ids.as_mut().filter(|ids| ids.has_earlier() && !was_known) {
             ids.forget_earlier();
             scene.actions.push(Action::ForgetEarlierIds);
@@ -133,6 +136,7 @@ impl Restart {
                 seating: None,
                 last_lacked: None,
                 has_foreign_keys: false,
+                was_rolled_back: false,
             },
             regime: Regime::Vacant(Vacancy::new(start)),
             first_height: None,
@@ -344,12 +348,13 @@ impl Restart {
     }
 
     pub fn past_votes(&self, open: Height) -> PastVotes {
-        let Findings { survey, last_lacked, has_foreign_keys, .. } = &self.found;
+        let Findings { survey, last_lacked, has_foreign_keys, was_rolled_back, .. } = &self.found;
         let settled_from = match &self.regime {
             Regime::Vacant(vacancy) => vacancy.settled_from(survey, open),
             Regime::Named(_) => None,
         };
-        PastVotes { settled_from, were_lacking: last_lacked.is_some() || *has_foreign_keys }
+        let were_lacking = last_lacked.is_some() || *has_foreign_keys || *was_rolled_back;
+        PastVotes { settled_from, were_lacking }
     }
 
     /// Whether it would be held back in a stall, in a seat that it keeps with the keys of these fingerprints.

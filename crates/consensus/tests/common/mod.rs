@@ -8,7 +8,7 @@ use keyturn_chain::{
     Allocation, Amount, Ballot, Committee, Founder, Genesis, Header, Height, Roster, Round,
     Schedule, Statement, ValidatorId, Vote, Weight,
 };
-use keyturn_consensus::{Core, Guarding, Input, Report, Start, Unused};
+use keyturn_consensus::{Core, Guarding, Input, Report, Start};
 use keyturn_crypto::{Hash, Keyring, Keys, Scheme, SecretKey};
 
 pub fn key(id: u32) -> SecretKey {
@@ -48,7 +48,7 @@ impl Process {
             nonce: [0; 16],
             signed: Vec::new(),
             record_lost: false,
-            unused: Unused::default(),
+            fresh_keys: Vec::new(),
             guarding: Guarding::None,
             ids: None,
         };

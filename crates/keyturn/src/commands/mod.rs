@@ -20,6 +20,7 @@ mod node;
 mod pay;
 mod payment;
 mod receipt;
+mod record;
 mod rekeyed;
 mod restore;
 mod resume;
@@ -52,6 +53,9 @@ pub enum Command {
     Signer(signer::Args),
     /// Let a node vote that is held back in a halt, though it may have forgotten votes. This can fork the chain
     Resume(resume::Args),
+    /// Bring a signing record to another machine or disk, so that its node is not held back there
+    #[command(subcommand)]
+    Record(record::Command),
     /// Pay an account, and wait for the verified receipt
     Transfer(transfer::Args),
     /// Pay a CSV file of transfers. It is safe to run again
@@ -114,6 +118,7 @@ impl Command {
             Self::Status(args) => args.run(),
             Self::Signer(args) => args.run(),
             Self::Resume(args) => args.run(),
+            Self::Record(command) => command.run(),
             Self::Audit(args) => args.run(),
             Self::AuditJoin(args) => args.run(),
             Self::Export(args) => args.run(),

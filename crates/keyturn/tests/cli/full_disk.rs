@@ -8,13 +8,14 @@ use crate::support::{Sandbox, quick, reason, relabel_records, start_until_voting
 const MOUNT: &str = "mkdir -p small && mount -t tmpfs -o size=8m tmpfs small";
 /// Runs the node on the small disk, fills that when its input ends, and then saves what is left.
 const RUN: &str = "cp -a net/node0 small/ || exit
+    keyturn record declare-unused --home small/node0 || exit
     keyturn node --home small/node0 --json > stop.json &
     cat; cat /dev/zero > small/filler
     wait $!; status=$?
     rm -r net/node0 && cp -a small/node0 net/ && exit $status";
 
 /// Runs `script` with mounts of its own, which go when it ends.
-fn with_own_mounts(sandbox: &Sandbox, script: &str) -> Command {
+pub fn with_own_mounts(sandbox: &Sandbox, script: &str) -> Command {
     let mut command = sandbox.command("unshare");
     command.args(["--map-root-user", "--mount", "sh", "-c", script]);
     command

@@ -203,20 +203,6 @@ fn a_backup_that_is_copied_back_is_held_back_in_a_stall() {
 }
 
 #[test]
-fn homes_that_were_copied_before_their_first_start_need_no_operator() {
-    let sandbox = Sandbox::new();
-    let net = sandbox.stopped_network(&quick(4));
-    for home in net.all().into_iter().map(|index| net.home(index)) {
-        let aside = home.dir().with_extension("made");
-        fs::rename(home.dir(), &aside).unwrap();
-        let mut copy = sandbox.command("cp");
-        assert!(copy.arg("-a").arg(aside).arg(home.dir()).status().unwrap().success());
-    }
-    start_until_voting(&net);
-    wait_blocks(&net, 0, 3);
-}
-
-#[test]
 fn a_lone_validator_that_is_moved_by_copying_goes_on_once_it_is_resumed() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));

@@ -1,9 +1,7 @@
 //! One honest validator: its core, its disk, and the checks on all that it signs.
 
 use keyturn_chain::{Ballot, Height, Statement};
-use keyturn_consensus::{
-    Action, Core, Guarding, Input, Proposal, Standing, Start, Unused, keeps_from,
-};
+use keyturn_consensus::{Action, Core, Guarding, Input, Proposal, Standing, Start, keeps_from};
 use keyturn_crypto::Keyring;
 use keyturn_protocol::{Record, Recovered};
 use keyturn_signer::{Coverage, Guard, Guarded, Label, Renewal, Tenure};
@@ -185,18 +183,20 @@ impl Node {
 
     /// With a signer, the product's code says what its guard's answer means for a node with no record.
     fn start(&mut self, open: Height, guarded: Option<Guarded>, world: &World) -> Verdict {
-        let (mut guarding, mut unused) = (Guarding::None, Unused::default());
+        let (mut guarding, mut fresh_keys) = (Guarding::None, Vec::new());
         if let Some(guarded) = guarded {
             let (renewal, mut log) =
                 (Renewal::Taken(Keyring::default(), guarded), MemoryLog::lost());
             let mut recovered = log.held.clone();
             let tenure = Tenure::start(Some(renewal), &mut log, &mut recovered);
             guarding = tenure.expect("memory can be written").guarding();
-            let Recovered { lost, fresh_keys, is_unused_copy: is_copy, .. } = recovered;
-            (self.disk.lost, unused) = (lost, Unused { fresh_keys, is_copy });
+            (self.disk.lost, fresh_keys) = (recovered.lost, recovered.fresh_keys);
         }
-        self.core =
-            Core::new(Start { guarding, unused, ..world.start(self.disk.votes, self.disk.lost) });
+        self.core = Core::new(Start {
+            guarding,
+            fresh_keys,
+            ..world.start(self.disk.votes, self.disk.lost)
+        });
         (self.held, self.unrivalled, self.excuse, self.is_superseded) = Default::default();
         self.step(Input::Open(open, world.schedule(open).clone(), None), world)?;
         self.restore_certificates(world)

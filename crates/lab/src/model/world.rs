@@ -10,8 +10,7 @@ use keyturn_chain::{
     ValidatorId, Verified, Vote, Weight,
 };
 use keyturn_consensus::{
-    Certified, Core, Guarding, PartlyPrepared, Report, Start, Unrivalled, Unused, VerifiedAnswer,
-    VoteSet,
+    Certified, Core, Guarding, PartlyPrepared, Report, Start, Unrivalled, VerifiedAnswer, VoteSet,
 };
 use keyturn_crypto::registry::{self, Algorithm, Claim, Sign};
 use keyturn_crypto::{Hash, Keyring, ProtocolVersion, PublicKey, Scheme, SecretKey};
@@ -140,7 +139,7 @@ impl World {
             nonce: [0; 16],
             signed: signed.iter().map(|id| self.vote(0, id.statement())).collect(),
             record_lost,
-            unused: Unused::default(),
+            fresh_keys: Vec::new(),
             guarding: Guarding::None,
             ids: None,
         }

@@ -40,9 +40,6 @@ pub struct Machine {
     /// Whether a rollback has left no trace but a mark that the record already had. That mark holds no
     /// process back from a seat that an id of its record owns.
     pub has_stale_mark: bool,
-    /// Whether its disk is a backup from before its first vote. At the first block, that passes for a
-    /// home that has just been brought to its machine, as the guarantees say.
-    pub had_never_voted: bool,
     pub clock: Clock,
     /// A thread that now takes up to this long for each step.
     pub slow: Option<(Thread, Duration)>,

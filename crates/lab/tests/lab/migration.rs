@@ -44,6 +44,9 @@ fn the_steps_for_separate_machines_migrate_nodes_that_run_in_copies_of_the_homes
     assert!(Command::new("cp").arg("-a").args([&own, &machines]).status().unwrap().success());
     let binary = Path::new(LAB).with_file_name("keyturn");
     let net = Owned(Localnet::open(&machines).unwrap().with_binary(binary));
+    for index in net.0.all() {
+        keyturn_store::SigningRecord::declare_unused(&net.0.home(index).data_dir()).unwrap();
+    }
     block_on(net.0.up()).unwrap();
     assert_eq!(lab(&operate)["laggards"]["validators"], 1);
     for index in net.0.all() {

@@ -43,7 +43,7 @@ pub use interface::{Event, Input, Settings, Status};
 use keyturn_chain::control::{BlockSettings, Control, Request, Word};
 use keyturn_chain::{Committee, Genesis, Height, ValidatorId};
 pub use keyturn_consensus::{Answer, Guarding, Inquiry, Report, SeatIds, Standing};
-use keyturn_consensus::{Core, Input as CoreInput, Start, Unused, VoteSet};
+use keyturn_consensus::{Core, Input as CoreInput, Start, VoteSet};
 use keyturn_crypto::{Hash, Keys};
 use keyturn_ledger::Batch;
 use keyturn_mempool::{Ahead, BatchStore, Drafts, Limits, OwnLane, PreVerifying};
@@ -233,9 +233,9 @@ impl Replica {
             }
         }
         let (signer, record_lost, ids) = (Arc::new(keyring), record.lost, record.ids);
-        let unused = Unused { fresh_keys: record.fresh_keys, is_copy: record.is_unused_copy };
+        let fresh_keys = record.fresh_keys;
         let start =
-            Start { validator: me, signer, nonce, signed, record_lost, unused, guarding, ids };
+            Start { validator: me, signer, nonce, signed, record_lost, fresh_keys, guarding, ids };
         let mut core = Core::new(start);
         core.step(CoreInput::StrangeKeys(record.strange_keys));
         let cx = Context {

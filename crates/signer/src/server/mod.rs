@@ -116,14 +116,19 @@ impl Server {
 
     /// Empties the guard of a signer that is not running, and frees it for any network and validator.
     pub fn reset_guard(dir: &Path) -> Result<()> {
-        Credential::read(&Role::Operator.file_in(dir))?;
-        let _lock = DirectoryLock::try_lock(dir).context("stop the signer first")?;
+        let _lock = Self::keep_stopped(dir)?;
         for path in
             Mirrored::paths(dir).into_iter().chain([served_path(dir), KnownKeys::beside(dir).0])
         {
             path.exists().then(|| std::fs::remove_file(&path)).transpose()?;
         }
         Ok(Guard::init(dir, Coverage::Unknown)?)
+    }
+
+    /// Fails unless `dir` is a stopped signer's. That cannot start until the result is dropped.
+    pub fn keep_stopped(dir: &Path) -> Result<DirectoryLock> {
+        Credential::read(&Role::Operator.file_in(dir))?;
+        DirectoryLock::try_lock(dir).context("stop the signer first")
     }
 
     /// The address that its credentials name.

@@ -6,6 +6,7 @@ use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
 use keyturn_crypto::{Hash, Signatures};
 use keyturn_storage::{Log, Record, Recovered};
 use keyturn_store::{Keeper, SigningRecord};
+use keyturn_verdict::Title;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::{TempDir, tempdir};
@@ -251,15 +252,81 @@ fn a_backup_from_before_the_last_start_is_lost_even_if_it_is_written_over_the_re
 }
 
 #[test]
-fn a_copy_of_an_unused_record_is_told_from_a_missing_one_until_it_holds_a_vote() {
-    let copy = copy_of(&fresh().0);
-    assert!(reopen(copy.path()).is_unused_copy);
-    let (mut record, recovered) = SigningRecord::open(copy.path(), KEEPER).unwrap();
-    assert!(recovered.lost && recovered.is_unused_copy);
+fn a_backup_that_is_written_over_the_files_in_place_is_lost_after_a_single_vote() {
+    let (data, mut record) = fresh();
     record.append_and_sync(&[vote(1, 64)]).unwrap();
-    assert!(!reopen(copy.path()).is_unused_copy);
-    let missing = tempdir().unwrap();
-    assert!(!reopen(missing.path()).is_unused_copy && !reopen(missing.path()).is_unused_copy);
+    let backup = copy_of(&data);
+    record.append_and_sync(&[vote(1, 65)]).unwrap();
+    for name in ["signing.record", "signing.mark"] {
+        fs::copy(backup.path().join(name), data.path().join(name)).unwrap();
+    }
+    let (_, restored) = SigningRecord::open(data.path(), KEEPER).unwrap();
+    assert!(restored.lost && !restored.ids.unwrap().has_earlier());
+}
+
+#[test]
+fn no_mark_that_a_power_cut_can_leave_counts_against_the_record() {
+    let (data, mut record) = fresh();
+    let [mark, earlier] = ["signing.mark", "earlier"].map(|name| data.path().join(name));
+    fs::hard_link(&mark, &earlier).unwrap();
+    record.append_and_sync(&[vote(1, 64)]).unwrap();
+    let is_intact = || {
+        let found = SigningRecord::find(data.path()).unwrap();
+        !found.is_copy && !found.recovered.lost
+    };
+    let whole = fs::read(&mark).unwrap();
+    for cut in 0..whole.len() {
+        for zeros in [0, whole.len() - cut] {
+            fs::write(&mark, [&whole[..cut], &vec![0; zeros]].concat()).unwrap();
+            assert!(is_intact(), "cut at {cut}");
+        }
+    }
+    fs::rename(earlier, mark).unwrap();
+    assert!(is_intact());
+}
+
+#[test]
+fn the_copy_of_an_unused_record_is_intact_only_on_its_operators_word() {
+    let (made, used, missing) = (fresh().0, copy_of(&with_a_vote()), tempdir().unwrap());
+    let [declared, started] = [(); 2].map(|()| copy_of(&made));
+    SigningRecord::declare_unused(declared.path()).unwrap();
+    assert!(reopen(copy_of(&declared).path()).lost, "the word is not in a backup");
+    assert!(!reopen(declared.path()).lost && reopen(started.path()).lost);
+    for data in [started, used, missing] {
+        assert!(SigningRecord::declare_unused(data.path()).is_err() && reopen(data.path()).lost);
+    }
+}
+
+#[test]
+fn a_record_that_is_sent_is_intact_in_one_place_and_only_once() {
+    let old = with_a_vote();
+    let id = SigningRecord::find(old.path()).unwrap().recovered.ids.unwrap().current();
+    let [new, other] = [(); 2].map(|()| copy_of(&old));
+    let place = SigningRecord::place(new.path()).unwrap();
+    assert!(SigningRecord::send(other.path(), place).is_err(), "a copy has nothing to send");
+    let parcel = SigningRecord::send(old.path(), place).unwrap();
+    assert!(SigningRecord::send(old.path(), place).is_err());
+    assert!(SigningRecord::receive(new.path(), &parcel[..parcel.len() - 1]).is_err());
+    SigningRecord::receive(new.path(), &parcel).unwrap();
+    for data in [&old, &new, &other] {
+        assert!(SigningRecord::receive(data.path(), &parcel).is_err());
+    }
+    for (data, title) in [(&old, Title::Strange), (&new, Title::Earlier), (&other, Title::Strange)]
+    {
+        let (_, found) = SigningRecord::open(data.path(), KEEPER).unwrap();
+        assert_eq!((found.lost, found.ids.unwrap().title(id)), (title == Title::Strange, title));
+    }
+    assert_eq!(reopen(new.path()).records, [vote(1, 64)]);
+}
+
+#[test]
+fn a_sent_record_does_not_replace_votes_that_it_lacks() {
+    let (old, (new, mut record)) = (with_a_vote(), fresh());
+    record.append_and_sync(&[vote(2, 64)]).unwrap();
+    let place = SigningRecord::place(new.path()).unwrap();
+    let parcel = SigningRecord::send(old.path(), place).unwrap();
+    assert!(SigningRecord::receive(new.path(), &parcel).is_err());
+    assert_eq!(reopen(new.path()).records, [vote(2, 64)]);
 }
 
 #[test]
@@ -285,7 +352,7 @@ fn another_networks_record_is_refused_if_it_has_votes_and_otherwise_lost() {
     SigningRecord::init(data.path()).unwrap();
     assert!(!reopen(data.path()).lost);
     let (_, recovered) = SigningRecord::open(data.path(), other).unwrap();
-    assert!(recovered.lost && !recovered.is_unused_copy);
+    assert!(recovered.lost);
 }
 
 #[test]
@@ -334,12 +401,12 @@ fn the_record_of_an_earlier_release_is_lost_beside_a_signer_since_another_may_ha
 }
 
 #[test]
-fn the_empty_record_of_an_earlier_release_counts_only_at_the_first_block() {
+fn the_empty_record_of_an_earlier_release_is_lost() {
     let (data, _) = fresh();
     remove_label(&data);
     for _ in 0..2 {
         let recovered = reopen(data.path());
-        assert!(recovered.lost && recovered.is_unused_copy);
+        assert!(recovered.lost);
     }
 }
 

@@ -62,24 +62,21 @@ pub struct Vacancy {
     key_is_silent: bool,
     /// The lowest height from which its record is known to lack none of this validator's votes.
     knows_from: Option<Height>,
-    /// Whether its record is lost only since it is a copy of one that had never held a vote.
-    is_unused_copy: bool,
 }
 
 impl Vacancy {
-    pub fn new(Start { guarding, unused, .. }: &Start) -> Self {
+    pub fn new(Start { guarding, fresh_keys, .. }: &Start) -> Self {
         Self {
             resumption: Resumption::None,
             rival: Rival::None,
             custody: if *guarding == Guarding::None { Custody::Files } else { Custody::Signer },
-            provenance: Provenance { fresh: unused.fresh_keys.clone(), strange: Vec::new() },
+            provenance: Provenance { fresh: fresh_keys.clone(), strange: Vec::new() },
             key_is_silent: false,
             knows_from: match *guarding {
                 Guarding::Whole => Some(Height::GENESIS),
                 Guarding::WholeFrom(from) => Some(from),
                 Guarding::None | Guarding::Partial | Guarding::Intact => None,
             },
-            is_unused_copy: unused.is_copy,
         }
     }
 
@@ -197,7 +194,7 @@ impl Vacancy {
 
     /// Its record may lack votes, so it no longer votes on the strength of that.
     fn on_doubt(&mut self) {
-        (self.knows_from, self.is_unused_copy) = (None, false);
+        self.knows_from = None;
         if matches!(self.resumption, Resumption::Resumed { by_operator: None, .. }) {
             self.resumption = Resumption::None;
         }
@@ -259,9 +256,6 @@ impl Vacancy {
             let is_beyond = |it: &Report| it.voting && it.open_height >= survey.silent_from();
             self.key_is_silent = survey.has_quorum(open, None, is_beyond);
             self.resume_with_known_votes(survey, open, scene.own);
-            if is_seated {
-                self.trust_first_start(survey, scene);
-            }
             self.resume_in_stall(survey, open, scene.own);
             if self.has_resumed() {
                 survey.vouch_as_voter(open);
@@ -286,17 +280,6 @@ impl Vacancy {
         let Resumption::Resumed { by_operator, .. } = self.resumption else { return false };
         let alone_at = by_operator.filter(|_| survey.has_quorum(open, survey.me(), |_| false));
         survey.unreached_height(open, survey.me(), alone_at).is_some_and(|at| open.height >= at)
-    }
-
-    /// Rule R12. Homes are often made in one place and copied to their machines.
-    fn trust_first_start(&self, survey: &Survey, Scene { open, own, actions }: &mut Scene<'_>) {
-        if self.is_unused_copy
-            && own.is_empty()
-            && open.height == Height::GENESIS.next()
-            && survey.has_stalled(open, own)
-        {
-            own.mark_lost(false, actions);
-        }
     }
 
     /// Rule R9. It cannot equivocate, so it only has to be at the chain's height. Restored peers do

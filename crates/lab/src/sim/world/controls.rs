@@ -204,7 +204,6 @@ impl Simulation {
         host.may_forget = !host.disk.log.is_lost();
         host.has_stale_mark =
             host.backup.is_some() && host.disk.log.held.lost && !host.disk.log.is_copy;
-        host.had_never_voted = host.backup.is_some() && host.disk.log.signed().next().is_none();
     }
 
     /// As [`Self::restore`], by copying files, which the next start notices.
@@ -235,7 +234,7 @@ impl Simulation {
         change(self);
         let host = &mut self.machines[machine];
         (host.damaged_at, host.may_forget) = (Some(self.judge.height()), false);
-        (host.had_never_voted, host.has_stale_mark) = (false, false);
+        host.has_stale_mark = false;
         self.judge.disk_replaced(host.validator, &host.disk.log);
     }
 

@@ -183,7 +183,6 @@ impl Simulation {
             damaged_at: None,
             may_forget: false,
             has_stale_mark: false,
-            had_never_voted: false,
             clock: Clock::TRUE,
             slow: None,
             liar: None,

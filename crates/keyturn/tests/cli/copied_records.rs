@@ -1,0 +1,116 @@
+//! Signing records that are copied, put back or moved.
+
+use std::fs;
+
+use keyturn::localnet::Localnet;
+
+use crate::full_disk::with_own_mounts;
+use crate::signer::succeed;
+use crate::support::{Sandbox, height, quick, reason, start_until_voting, until, wait_blocks};
+
+fn shell(sandbox: &Sandbox, script: &str) {
+    let mut command = sandbox.command("sh");
+    command.args(["-ec", script]);
+    succeed(command);
+}
+
+/// Puts a copy in place of the node's home, which becomes `oldN`.
+fn replace_by_copy(sandbox: &Sandbox, node: usize) {
+    shell(sandbox, &format!("mv net/node{node} old{node}; cp -a old{node} net/node{node}"));
+}
+
+fn await_held_back(net: &Localnet, node: usize) {
+    until("it is held back", || {
+        reason(net, node).expect("it must not vote").starts_with("held back")
+    });
+}
+
+#[test]
+fn homes_that_were_copied_before_the_launch_vote_once_they_are_declared_unused() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.stopped_network(&quick(4));
+    for node in net.all() {
+        replace_by_copy(&sandbox, node);
+        sandbox.ok(&format!("record declare-unused --home net/node{node}"));
+    }
+    start_until_voting(&net);
+    wait_blocks(&net, 0, 3);
+}
+
+#[test]
+fn a_backup_from_before_the_launch_begins_no_second_chain_unless_it_is_resumed() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.stopped_network(&quick(1));
+    replace_by_copy(&sandbox, 0);
+    net.start(&[0]).unwrap();
+    await_held_back(&net, 0);
+    assert_eq!(height(&net, 0), 0);
+    sandbox.ok("resume --home net/node0");
+    wait_blocks(&net, 0, 3);
+}
+
+#[test]
+fn a_backup_that_is_written_in_place_is_held_back_and_a_change_of_owner_is_not() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    net.kill(&[0]).unwrap();
+    shell(&sandbox, "chown -R $(id -u) net/node0; find net/node0 -exec touch {} +");
+    start_until_voting(&net);
+
+    net.pause(&[0]).unwrap();
+    shell(&sandbox, "cp -a net/node0/. backup");
+    net.resume(&[0]).unwrap();
+    wait_blocks(&net, 0, 3);
+    net.kill(&[0]).unwrap();
+    shell(&sandbox, "find net/node0 -type f ! -name 'signing.*' -delete; cp -a backup/. net/node0");
+    net.start(&[0]).unwrap();
+    await_held_back(&net, 0);
+}
+
+#[test]
+fn a_needed_validator_whose_record_is_sent_votes_by_itself_and_its_old_home_does_not() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    net.down().unwrap();
+    replace_by_copy(&sandbox, 0);
+    let expected = sandbox.ok("record expect --home net/node0");
+    let send = format!("record send --home old0 --to {}", expected["code"].as_str().unwrap());
+    sandbox.fails("usage", &format!("{send}0 --out sent"));
+    sandbox.fails("bad_input", &format!("{send} --out old0/config.toml/sent"));
+    sandbox.ok(&format!("{send} --out sent"));
+    sandbox.fails("refused", "record receive --home old0 sent");
+    sandbox.ok("record receive --home net/node0 sent");
+    start_until_voting(&net);
+    wait_blocks(&net, 0, 3);
+    sandbox.fails("bad_input", "record expect --home net/node0");
+
+    net.down().unwrap();
+    shell(&sandbox, "mv net/node0 new0; mv old0 net/node0");
+    net.start(&[0]).unwrap();
+    await_held_back(&net, 0);
+}
+
+#[test]
+fn a_disk_that_cannot_tell_copies_is_refused_and_a_record_that_leaves_it_is_a_copy() {
+    const MOUNT: &str = "mkdir -p blind && mount -t ramfs none blind";
+    let sandbox = Sandbox::new();
+    if !with_own_mounts(&sandbox, MOUNT).status().is_ok_and(|status| status.success()) {
+        return eprintln!("skipped: this system does not let a test mount a disk");
+    }
+    let net = sandbox.stopped_network(&quick(1));
+    let script = format!(
+        "{MOUNT} && mv net/node0 blind && keyturn record declare-unused --home blind/node0 &&
+        keyturn signer init --dir blind/signer --address 127.0.0.1:1 &&
+        ! timeout 60 keyturn node --home blind/node0 2> node.log &&
+        ! timeout 60 keyturn signer --dir blind/signer --listen 127.0.0.1:0 2> signer.log &&
+        KEYTURN_TRUST_FILE_SYSTEM=1 keyturn record expect --home blind/node0 &&
+        mv blind/node0 net"
+    );
+    succeed(with_own_mounts(&sandbox, &script));
+    for log in ["node.log", "signer.log"] {
+        let said = fs::read_to_string(sandbox.path(log)).unwrap();
+        assert!(said.contains("cannot tell a file from its copy"), "{said}");
+    }
+    net.start(&[0]).unwrap();
+    await_held_back(&net, 0);
+}
