@@ -10,7 +10,7 @@ use keyturn_files::KeyFile;
 use parking_lot::Mutex;
 
 use crate::link::{Doubts, Link, Listed, Reply, Request};
-use crate::{Credential, Erased, KeyStore};
+use crate::{Credential, Erased, KeyStore, Role, policy};
 
 /// Clones share one connection.
 #[derive(Clone)]
@@ -139,6 +139,14 @@ fn fingerprints(keys: &[&PublicKey]) -> Vec<Hash> {
 
 impl KeyStore for Client {
     fn list(&self) -> Result<Vec<KeyFile>> {
+        if self.0.credential.role == Role::Node {
+            // The signer shows this role all that it has in memory.
+            let Reply::KeysWithLost(mut keys, doubts) = self.ask(&Request::ListWithLost)? else {
+                return Err(unexpected());
+            };
+            keys.retain(|it| !doubts.lost.contains(&it.key.fingerprint()));
+            return Ok(self.known(keys).collect());
+        }
         let Reply::Keys(keys) = self.ask(&Request::List)? else { return Err(unexpected()) };
         Ok(self.known(keys).collect())
     }
@@ -153,6 +161,10 @@ impl KeyStore for Client {
             Ok(short) => Request::Import(scheme, short),
             Err(_) => Request::ImportLong(scheme, seed.to_vec()),
         })
+    }
+
+    fn require_writable(&self) -> Result<()> {
+        policy::require(self.0.credential.role, Role::Operator).with_context(|| self.0.name())
     }
 
     fn erase(&self, key: &KeyFile) -> Result<Erased> {

@@ -25,7 +25,7 @@ pub enum Erased {
 /// Key files, a token or a signer. Sign with its keys through
 /// [`try_signing`](keyturn_crypto::try_signing).
 pub trait KeyStore: Send + Sync {
-    /// Every key, by scheme and number.
+    /// Every key that it stores, by scheme and number.
     fn list(&self) -> Result<Vec<KeyFile>>;
 
     /// Whether it still has a key that it has listed.
@@ -43,6 +43,18 @@ pub trait KeyStore: Send + Sync {
 
     fn import(&self, secret: SecretKey) -> Result<KeyFile>;
 
+    /// Imports `secret`, unless the store is seen to have it just now.
+    fn import_once(&self, secret: SecretKey) -> Result<KeyFile> {
+        self.require_writable()?;
+        let held = self.list()?.into_iter().find(|held| held.secret.public() == secret.public());
+        held.map_or_else(|| self.import(secret), Ok)
+    }
+
+    /// Fails unless this process may change the keys. Another's list can be some seconds old.
+    fn require_writable(&self) -> Result<()> {
+        Ok(())
+    }
+
     fn erase(&self, key: &KeyFile) -> Result<Erased>;
 
     /// The directory, if the keys are files on this machine.
@@ -50,7 +62,13 @@ pub trait KeyStore: Send + Sync {
         None
     }
 
+    /// The keys that sign now.
     fn keyring(&self) -> Result<Keyring> {
+        self.stored_keyring()
+    }
+
+    /// The keys that will also sign after a restart.
+    fn stored_keyring(&self) -> Result<Keyring> {
         Ok(Keyring(self.list()?.into_iter().map(|key| key.secret).collect()))
     }
 }

@@ -142,7 +142,8 @@ impl Verify {
         }
         self.accounts.map(|path| ceremony::read_accounts_of(&genesis, &path)).transpose()?;
         if let Some(home) = self.home {
-            let keyring = store_of_home(&home).and_then(|keys| keys.keyring()).code(BAD_INPUT)?;
+            let keyring =
+                store_of_home(&home).and_then(|keys| keys.stored_keyring()).code(BAD_INPUT)?;
             let absent = || format!("{} holds no founder's keys", home.display());
             let id = founder_id(&genesis, &keyring).with_context(absent).code(BAD_INPUT)?;
             progress(format_args!("{} holds the keys of validator {id}", home.display()));

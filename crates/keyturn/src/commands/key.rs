@@ -1,5 +1,6 @@
 //! `keyturn key`: a validator's keys.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -17,6 +18,7 @@ use super::block_on;
 use super::homes::{Homes, Via};
 use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, WithCode};
+use crate::files::directory_of;
 use crate::operator::{Descriptor, NodeAccess, OperatorClient, Outcome, ceremony, grants};
 use crate::output::{Report, progress};
 
@@ -190,13 +192,27 @@ fn import(home: &Path, paths: &[PathBuf]) -> Result<Report> {
         secret.with_context(|| path.display().to_string())
     };
     let mut imported = Vec::new();
-    for secret in paths.iter().map(read).collect::<Result<Vec<_>>>()? {
-        let held = store.list()?.into_iter().find(|held| held.secret.public() == secret.public());
-        imported.push(Listed::new(&held.map_or_else(|| store.import(secret), Ok)?));
+    for (path, secret) in paths.iter().zip(paths.iter().map(read).collect::<Result<Vec<_>>>()?) {
+        let stored = store.import_once(secret)?;
+        if store.key_dir().is_some() {
+            require_own_copy(&stored.path, path)?;
+        }
+        imported.push(Listed::new(&stored));
     }
     hand_record_to_signer(&Home::new(home))?;
     let lines = imported.iter().map(|key| format!("{:.16} is {}\n", key.fingerprint, key.file));
     Ok(Report::new(&json!({"keys": imported}), lines.collect::<String>()))
+}
+
+/// Fails unless the key file `stored` outlasts the erasure of `source`, and a power cut.
+fn require_own_copy(stored: &Path, source: &Path) -> Result<()> {
+    let name = stored.display();
+    ensure!(
+        stored.canonicalize()? != source.canonicalize()?,
+        "{name} is that very file or a link to it, so the home has no copy of its own"
+    );
+    let sync = |path| File::open(path)?.sync_all();
+    sync(stored).and(sync(directory_of(stored))).with_context(|| format!("cannot sync {name}"))
 }
 
 /// A node that runs has named its signer itself.

@@ -73,7 +73,7 @@ impl OperatorClient {
     /// Claims the keys that `grants`, the list in force, gives this validator.
     pub async fn claim(&self, grants: &Grants) -> Result<Outcome> {
         let (grant, path) = find(grants, Holder::Validator(self.validator))?;
-        let keys = signer_of(&self.keys.keyring().code(BAD_INPUT)?, grant.new)?;
+        let keys = signer_of(&self.keys.stored_keyring().code(BAD_INPUT)?, grant.new)?;
         loop {
             let view = self.view().await?;
             let (signer, standing) = (keys.clone(), self.standing(&view)?);

@@ -3,6 +3,7 @@
 //   close   closes the session once, as a network HSM does after a dropped link
 //   fail    signs nothing
 //   flip    gives signatures with a wrong bit
+//   half    lists objects in order of class, and destroys only one until the library is loaded anew
 //   limit   signs at most 16,000 bytes
 //   short   signs at most 1,000 bytes, which is less than one hybrid vote with its signatures
 //   pause   removes that file once before it makes a key, and waits until the file is back
@@ -18,7 +19,8 @@ typedef unsigned long ulong;
 typedef unsigned char byte;
 
 // Places in CK_FUNCTION_LIST, and return values.
-enum { FINALIZE = 1, CLOSE_SESSION = 13, LOGIN = 18, SIGN_INIT = 42, SIGN = 43, GENERATE = 59, FUNCTIONS = 68 };
+enum { FINALIZE = 1, CLOSE_SESSION = 13, LOGIN = 18, DESTROY = 22, ATTRIBUTES = 24, FIND = 27 };
+enum { SIGN_INIT = 42, SIGN = 43, GENERATE = 59, FUNCTIONS = 68 };
 enum { DATA_LEN_RANGE = 0x21, DEVICE_ERROR = 0x30 };
 
 static struct { byte major, minor; void *functions[FUNCTIONS]; } own, *real;
@@ -78,6 +80,29 @@ static ulong generate(ulong session, void *mechanism, void *public, ulong public
   return real_generate(session, mechanism, public, publics, private, privates, public_key, private_key);
 }
 
+static ulong class_of(ulong session, ulong object) {
+  ulong class = 0;
+  struct { ulong type, *value, length; } wanted = {0, &class, sizeof class};
+  ((ulong (*)(ulong, ulong, void *, ulong))real->functions[ATTRIBUTES])(session, object, &wanted, 1);
+  return class;
+}
+
+static ulong find(ulong session, ulong *objects, ulong room, ulong *count) {
+  ulong result = ((ulong (*)(ulong, ulong *, ulong, ulong *))real->functions[FIND])(session, objects, room, count);
+  if (!result && *count == 2 && is_fault("half") && class_of(session, objects[0]) > class_of(session, objects[1])) {
+    ulong private = objects[0];
+    objects[0] = objects[1];
+    objects[1] = private;
+  }
+  return result;
+}
+
+static ulong destroy(ulong session, ulong object) {
+  static int count;
+  if (is_fault("half") && count++) return DEVICE_ERROR;
+  return ((ulong (*)(ulong, ulong))real->functions[DESTROY])(session, object);
+}
+
 ulong C_GetFunctionList(void **list) {
   void *library = dlopen(getenv("REAL_TOKEN"), RTLD_NOW | RTLD_DEEPBIND);
   ((ulong (*)(void *))dlsym(library, "C_GetFunctionList"))(&real);
@@ -87,6 +112,8 @@ ulong C_GetFunctionList(void **list) {
   own.functions[SIGN] = sign;
   own.functions[LOGIN] = login;
   own.functions[GENERATE] = generate;
+  own.functions[FIND] = find;
+  own.functions[DESTROY] = destroy;
   *list = &own;
   return 0;
 }

@@ -129,3 +129,14 @@ fn a_lone_validator_replaces_its_keys_and_only_before_version_5_needs_one_resume
     use keyturn_crypto::ProtocolVersion as Version;
     assert_eq!([Version::V4, Version::V5].map(replacement_needs_a_resume), [true, false]);
 }
+
+#[test]
+fn a_link_to_the_imported_file_is_no_copy_of_it() {
+    let sandbox = Sandbox::new();
+    sandbox.ok("genesis descriptor --name n --home home --operator o --weight 1 --out o.json");
+    let (stored, source) = (sandbox.path("home/keys/ed25519.0.key"), sandbox.path("only.key"));
+    std::fs::rename(&stored, &source).unwrap();
+    std::os::unix::fs::symlink(&source, &stored).unwrap();
+    let refusal = sandbox.fails("bad_input", "key import --home home only.key");
+    assert!(refusal.contains("no copy of its own"), "{refusal}");
+}

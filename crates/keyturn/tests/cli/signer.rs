@@ -447,3 +447,23 @@ fn a_node_that_restarts_itself_keeps_the_settings_that_are_in_force() {
         wait_blocks(&net, 0, 3);
     }
 }
+
+#[test]
+fn no_command_takes_a_key_in_a_signers_memory_for_a_stored_one() {
+    let sandbox = Sandbox::new();
+    let _net = sandbox.stopped_network(&quick(1));
+    let _signer = Signer::with_metrics(&sandbox);
+    fs::copy(sandbox.path("net/node0/keys/ed25519.0.key"), sandbox.path("copy.key")).unwrap();
+    move_key(&sandbox);
+    let verify = "genesis verify --genesis net/genesis.json --home net/node0";
+    sandbox.ok(verify);
+
+    let stored = sandbox.path("signer/keys/ed25519.0.key");
+    fs::remove_file(&stored).unwrap();
+    let import = "key import --home net/node0 copy.key";
+    assert!(sandbox.fails("bad_input", import).contains("KEYTURN_SIGNER_CREDENTIAL"));
+    assert!(!operating(&sandbox, verify).output().unwrap().status.success());
+    until("the node's credential sees the loss too", || sandbox.run(verify).0 != 0);
+    succeed(operating(&sandbox, import));
+    assert!(stored.exists());
+}

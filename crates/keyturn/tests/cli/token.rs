@@ -455,3 +455,23 @@ fn a_gateway_with_several_holders_in_one_token_outlasts_its_faults() {
     }
     assert_eq!(sandbox.ok("account show bank")["balance"], "991");
 }
+
+#[test]
+#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
+fn an_erasure_that_is_cut_short_leaves_no_private_key_in_the_token() {
+    let sandbox = Sandbox::new();
+    let (net, token) = (sandbox.stopped_network(&quick(1)), Token::new(&sandbox));
+    token.init_signer();
+    let _signer = token.start_signer();
+    move_key(&sandbox);
+    block_on(net.up()).unwrap();
+    token.ok("key rotate --home net/node0 --scheme ed25519 --wait");
+    token.set_fault("half");
+    token.refusal("key retire --home net/node0 --scheme ed25519");
+
+    let mut tool = token_tool(&sandbox, &token.real);
+    tool.args(["--login", "--pin", PIN, "--list-objects"]);
+    let objects = succeed(tool);
+    let halves = ["Private Key Object", "Public Key Object"].map(|it| objects.matches(it).count());
+    assert_eq!(halves, [1, 2], "{objects}");
+}

@@ -142,12 +142,16 @@ impl Token {
         Ok(objects)
     }
 
+    /// The private half goes first, since no command could name it once the public one is gone.
     fn destroy(&self, template: &[Attribute]) -> Result<()> {
         let mut login = self.login.lock();
         login.forget_handles();
         let session = login.session()?;
-        let objects = session.find_objects(template)?;
+        let mut objects = session.find_objects(template)?;
         ensure!(objects.len() <= 2, "several keys have its label; use the token's own tool");
+        let private = [template, &[Attribute::Class(ObjectClass::PRIVATE_KEY)]].concat();
+        let private = session.find_objects(&private)?;
+        objects.sort_by_key(|object| !private.contains(object));
         Ok(objects.into_iter().try_for_each(|object| session.destroy_object(object))?)
     }
 }
@@ -160,6 +164,9 @@ impl KeyStore for Token {
         let (publics, mut keys) = (of_class(ObjectClass::PUBLIC_KEY)?, Vec::new());
         for Object { number, label, .. } in of_class(ObjectClass::PRIVATE_KEY)? {
             let Some(public) = publics.iter().find(|public| public.label == label) else {
+                tracing::warn!(
+                    "the private key {label} has no public half; erase it with the token's own tool"
+                );
                 continue;
             };
             let custodian = Arc::new(Private(self.login.clone(), label.clone()));
