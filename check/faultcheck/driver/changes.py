@@ -151,11 +151,11 @@ async def _win_back(f: Faults, wallet: Path) -> None:
     await await_rejoin(f.tap)
     pay = ("transfer", "--to", "test:993", "--amount", 1, "--from")
     steps = {
-        "thief's rekey": ("account", "rekey", thief, "--suite", "lattice"),
+        "thief's rekey": ("account", "rekey", "--without-backup", thief, "--suite", "lattice"),
         "claim": ("account", "claim", wallet, "--grant-keys", grants),
         "thief's payment": (*pay, thief),
         "payment": (*pay, wallet),
-        "step down": ("account", "rekey", wallet, "--suite", "classical"),
+        "step down": ("account", "rekey", "--without-backup", wallet, "--suite", "classical"),
     }
     answers = {name: await attempt(*step, *network) for name, step in steps.items()}
     f.tap.report(0, "grant", {}, began, answers)

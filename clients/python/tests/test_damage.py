@@ -42,7 +42,7 @@ def copies(network, shop, tmp_path_factory):
         network.enact("--max-block-bytes=33554432")
         client.pay(bank, shop, 1, "EARLY")
         shutil.copytree(root / "now", root / "older")
-        assert client.rekey(bank, Signer.generate("hybrid"), "KEYS").settled
+        assert client.rekey(bank, Signer.generate("hybrid"), "KEYS", without_backup=True).settled
         network.enact("--max-block-bytes=67108864")
         client.pay(bank, shop, 1, "LATE")
         last = client.pay(bank, shop, 1, "LAST")

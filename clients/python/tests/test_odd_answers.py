@@ -82,7 +82,11 @@ def overtaken_rekey(network, bank, copy, gives_accounts):
     def overtake(request, answer):
         if request.url.path == "/v1/transfers" and not copy.exists():
             network.run(
-                "account", "rekey", shutil.copytree(bank.directory, copy), "--suite=classical"
+                "account",
+                "rekey",
+                "--without-backup",
+                shutil.copytree(bank.directory, copy),
+                "--suite=classical",
             )
         return answer
 
@@ -93,7 +97,7 @@ def overtaken_rekey(network, bank, copy, gives_accounts):
             return super().handle_request(request)
 
     with network.client(transport=Node(overtake), patience_s=300) as slow:
-        slow.rekey(bank, Signer.generate("classical"), "KEYS-1")
+        slow.rekey(bank, Signer.generate("classical"), "KEYS-1", without_backup=True)
 
 
 def test_a_rekey_whose_keys_another_copy_has_replaced_reports_no_success(network, bank, tmp_path):
@@ -146,14 +150,19 @@ def test_a_rekey_that_held_for_a_time_is_safe_to_repeat(network, client, bank, t
     draft.save(tmp_path / "draft")
     client.submit_draft(draft, bank)
     bank.add((new := Wallet.load(tmp_path / "new")).signer(new.keys))
-    assert client.rekey(bank, Signer.generate("classical"), "KEYS-2").settled
+    assert client.rekey(bank, Signer.generate("classical"), "KEYS-2", without_backup=True).settled
     assert client.submit_draft(draft)[0].earlier
     assert network.run("payment", "submit", tmp_path / "draft")["outcome"] == "settled"
 
 
 def test_no_key_is_sealed_under_a_passphrase_that_the_wallet_does_not_have(client, bank):
     with pytest.raises(KeyFileError, match="not under it"):
-        client.rekey(Wallet.load(bank.directory, "a pin"), Signer.generate("lattice"), "KEYS-1")
+        client.rekey(
+            Wallet.load(bank.directory, "a pin"),
+            Signer.generate("lattice"),
+            "KEYS-1",
+            without_backup=True,
+        )
     assert client.pay(Wallet.load(bank.directory), bank.account, 1, "INV-1").settled
 
 

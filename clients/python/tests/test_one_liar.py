@@ -133,7 +133,7 @@ def account_follow(it):
 def account_open_and_rekey(it):
     it.joint()
     it.run("account open ./joint --from BANK --amount 9 --reference OPEN")
-    assert it.run("account rekey BANK --suite lattice")["outcome"] == "settled"
+    assert it.run("account rekey BANK --without-backup --suite lattice")["outcome"] == "settled"
     assert it.has_left(90)
 
 
@@ -229,7 +229,9 @@ def python_pay_and_pay_many(it):
 @use
 def python_open_and_rekey(it):
     assert it.client.open(it.bank, it.joint().keys, 9, it.client.new_reference(it.bank)).settled
-    assert it.client.rekey(it.bank, Signer.generate("lattice"), "REKEY").settled
+    assert it.client.rekey(
+        it.bank, Signer.generate("lattice"), "REKEY", without_backup=True
+    ).settled
     assert it.has_left(90)
 
 

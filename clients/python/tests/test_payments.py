@@ -129,7 +129,7 @@ def test_generated_keys_count_as_unsaved_in_any_copy(client, bank):
     )
     gc.collect()
     with pytest.raises(KeyFileError, match="in no file"):
-        client.rekey(Wallet(old), mixed, "KEYS")
+        client.rekey(Wallet(old), mixed, "KEYS", without_backup=True)
     with pytest.raises(KeyFileError, match="in no file"):
         client.open(bank, elsewhere, 5, "OPEN-2")
 
@@ -181,8 +181,8 @@ def test_a_statement_is_the_same_in_pages_of_any_size(client, bank, shop):
 
 def test_an_account_leaves_its_classical_key_and_keeps_its_id(network, client, bank, shop):
     lattice, old = Signer.generate("lattice"), Wallet.load(bank.directory)
-    assert client.rekey(bank, lattice, "KEYS-1").settled
-    assert client.rekey(bank, lattice, "KEYS-1").settled
+    assert client.rekey(bank, lattice, "KEYS-1", without_backup=True).settled
+    assert client.rekey(bank, lattice, "KEYS-1", without_backup=True).settled
     with pytest.raises(KeyFileError, match="present ml-dsa-65 keys"):
         client.pay(old, shop, 1, "INV-1")
     assert client.pay(bank, shop, 1, "INV-1").settled
@@ -200,14 +200,14 @@ def test_new_keys_are_on_disk_before_an_account_gets_them(client, bank, shop):
     in_memory, new = Wallet(bank.signer(bank.keys)), Signer.generate("lattice")
     for lose in (
         lambda: client.open(in_memory, new.keys, 5, "OPEN-2"),
-        lambda: client.rekey(in_memory, new, "KEYS-1"),
+        lambda: client.rekey(in_memory, new, "KEYS-1", without_backup=True),
         lambda: client.submit(signed(client, bank, Open(new.keys, 5), "OPEN-2")),
     ):
         with pytest.raises(KeyFileError, match="in no file"):
             lose()
     assert client.account(bank.account).entries == 2
     new.save(bank.directory / "elsewhere")
-    assert client.rekey(in_memory, new, "KEYS-1").settled
+    assert client.rekey(in_memory, new, "KEYS-1", without_backup=True).settled
 
 
 def test_no_account_is_opened_for_a_key_that_anyone_can_sign_for(client, bank):
@@ -245,7 +245,14 @@ def test_a_wallet_loads_with_old_plain_keys_and_new_encrypted_ones(
     directory = tmp_path / "bank"
     plain = (first := directory / "keys/ed25519.0.key").read_bytes()
     network.run("key", "encrypt", directory, KEYTURN_PASSPHRASE="sésame")
-    network.run("account", "rekey", directory, "--suite=hybrid", KEYTURN_PASSPHRASE="sésame")
+    network.run(
+        "account",
+        "rekey",
+        "--without-backup",
+        directory,
+        "--suite=hybrid",
+        KEYTURN_PASSPHRASE="sésame",
+    )
     # A rekey by an earlier release left the old key in the clear.
     first.write_bytes(plain)
     for wrong in (None, "other"):

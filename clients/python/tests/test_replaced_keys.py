@@ -17,13 +17,14 @@ def test_no_account_is_given_the_keys_that_a_holder_has_replaced(network, client
     for name in ("ann", "bob"):
         network.run("account", "open", tmp_path / name, "--from=test:0", "--amount=1000")
     early = Wallet.create_joint(tmp_path / "early", 1, [ann.keys, bob.keys])
+    copy = shutil.copy(tmp_path / "ann/account.json", tmp_path / "ann.json")
     opened = client.open(bob, early.keys, 5, "OPEN-1")
-    client.rekey(ann, Signer.generate("lattice"), "REKEY-1")
+    client.rekey(ann, Signer.generate("lattice"), "REKEY-1", without_backup=True)
     assert client.open(bob, early.keys, 5, "OPEN-1").height == opened.height
 
     with pytest.raises(KeyFileError, match="has made keys to replace"):
         Wallet.read_keys(tmp_path / "ann")
-    copied = Wallet.read_keys(shutil.copy(tmp_path / "ann/account.json", tmp_path / "ann.json"))
+    copied = Wallet.read_keys(copy)
     joint = Wallet.create_joint(tmp_path / "joint", 2, [copied, bob.keys])
     with pytest.raises(KeyFileError, match="has replaced these keys"):
         client.open(bob, joint.keys, 500, "OPEN-2")
@@ -38,7 +39,7 @@ def test_a_holder_who_rekeys_while_the_change_waits_is_not_installed(
     board = Wallet.create_joint(tmp_path / "board", 1, [dee.keys, eve.keys])
     draft = client.draft_rekey(bank, board.keys)
     signed = client.sign_draft(client.sign_draft(draft, eve), bank)
-    client.rekey(dee, Signer.generate("lattice"), "REKEY-1")
+    client.rekey(dee, Signer.generate("lattice"), "REKEY-1", without_backup=True)
     for step in (
         lambda: draft.sign(dee, network.genesis),
         lambda: client.check_draft(draft),
@@ -71,7 +72,7 @@ def test_one_node_of_two_does_not_hide_a_rekey_while_the_other_is_away(
             return super().handle_request(request)
 
     replaced = bank.keys
-    client.rekey(bank, Signer.generate("lattice"), "REKEY-1")
+    client.rekey(bank, Signer.generate("lattice"), "REKEY-1", without_backup=True)
     back_at = time.monotonic() + away_s
     with (
         Client(
@@ -85,7 +86,7 @@ def test_one_node_of_two_does_not_hide_a_rekey_while_the_other_is_away(
 def test_a_rekeyed_wallet_does_not_give_out_its_first_keys(network, client, bank):
     before, first = Wallet.load(bank.directory), bank.keys
     in_memory = Wallet(bank.signer(first))
-    client.rekey(bank, new := Signer.generate("lattice"), "REKEY-1")
+    client.rekey(bank, new := Signer.generate("lattice"), "REKEY-1", without_backup=True)
     in_memory.add(new)
     for wallet in (bank, before, Wallet.load(bank.directory), in_memory):
         with pytest.raises(KeyFileError, match="has made keys to replace"):

@@ -38,7 +38,7 @@ assert client.submit_draft(draft.sign(bob, genesis))[0].settled
 with pytest.raises(KeyFileError, match="cannot be saved"):
     ann.signer(ann.keys).save("copy")
 
-rekey = (binary, "account", "rekey", "ann", "--suite=lattice")
+rekey = (binary, "account", "rekey", "--without-backup", "ann", "--suite=lattice")
 settings = {"KEYTURN_NETWORK": f"{directory}/net/network.json", "KEYTURN_PASSPHRASE": pin}
 subprocess.run(rekey, env=os.environ | settings, check=True)
 assert client.pay(ann, ann.account, 1, "INV-2").settled

@@ -96,8 +96,11 @@ def test_a_bulk_signed_apart_can_be_sent_again(client, bank, shop):
 
 
 def test_a_rekey_cannot_weaken_an_account(client, bank):
-    assert client.rekey(bank, Signer.generate("lattice"), "KEYS-1").settled
-    assert client.rekey(bank, Signer.generate("classical"), "KEYS-2").reason is Reason.WEAKER_KEYS
+    assert client.rekey(bank, Signer.generate("lattice"), "KEYS-1", without_backup=True).settled
+    assert (
+        client.rekey(bank, Signer.generate("classical"), "KEYS-2", without_backup=True).reason
+        is Reason.WEAKER_KEYS
+    )
 
 
 def test_the_command_line_and_python_share_an_anchor(network, client, shop, state_dir):

@@ -80,7 +80,7 @@ def test_keys_alone_repeat_nothing_and_read_no_history(network, client, bank, sh
 
 def test_a_wallet_whose_keys_were_replaced_still_learns_the_first_outcome(client, bank, shop):
     paid, old = client.pay(bank, shop, 10, "RENT"), Wallet.load(bank.directory)
-    client.rekey(bank, Signer.generate("classical"), "KEYS")
+    client.rekey(bank, Signer.generate("classical"), "KEYS", without_backup=True)
     assert client.pay(old, shop, 10, "RENT") == paid
 
 
@@ -195,7 +195,7 @@ def test_only_a_dated_accounts_payments_have_created(client, bank, dated, shop):
     for name_keys in (lambda: dated.keys, lambda: Wallet.read_keys(dated.directory)):
         with pytest.raises(KeyFileError, match="dated account"):
             name_keys()
-    assert client.rekey(dated, Signer.generate("lattice"), "KEYS").settled
+    assert client.rekey(dated, Signer.generate("lattice"), "KEYS", without_backup=True).settled
 
 
 def test_under_the_floor_a_payment_has_its_first_outcome_or_is_too_old(client, dated, shop):

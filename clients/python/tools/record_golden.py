@@ -64,7 +64,7 @@ class Recorder:
             )
         self.run("account new wallet")
         opened = self.run("account open wallet/account.json --from test:0 --amount 5")
-        rekeyed = self.run("account rekey wallet --suite hybrid")
+        rekeyed = self.run("account rekey wallet --without-backup --suite hybrid")
         checkpoint = f"{rekeyed['height']}:{rekeyed['hash']}"
         for name, transfer in (("payment", paid[0]), ("opening", opened), ("rekeying", rekeyed)):
             command = (

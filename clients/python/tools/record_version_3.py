@@ -31,7 +31,7 @@ class Crossing(Recorder):
                 f"receipt get --from wallet --reference PAY-{number} --out",
             )
 
-        rekeyed = self.run("account rekey wallet --suite lattice")
+        rekeyed = self.run("account rekey wallet --without-backup --suite lattice")
         self.enact("--classical-accounts frozen --block-ms 200")
         self.run("localnet migrate --dir net --suite lattice")
         last = self.proof("receipt-to-a-frozen-account", pay)

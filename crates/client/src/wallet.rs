@@ -30,8 +30,9 @@ const RESTORE: &str = "If it is damaged, restore it from a backup";
 
 /// The public file `account.json`: all that someone needs to open the account or to pay it.
 #[derive(Debug, Serialize, Deserialize)]
-#[serde(tag = "kind", rename = "keyturn-account")]
+#[serde(deny_unknown_fields)]
 pub struct AccountFile {
+    kind: FileKind,
     format: Format,
     pub id: AccountId,
     /// The account's first keys, which its id comes from.
@@ -41,6 +42,15 @@ pub struct AccountFile {
     /// `None` for the network's first asset, whether or not that has a code.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub asset: Option<AssetCode>,
+    /// Whether the wallet has made later keys. No other network's chain shows that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    replaced: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum FileKind {
+    #[serde(rename = "keyturn-account")]
+    Account,
 }
 
 impl AccountFile {
@@ -72,14 +82,14 @@ impl AccountFile {
         let file = Self::read(path)?;
         let real = path.canonicalize().map_err(FileError::at(path))?;
         let wallet = if real.ends_with(ACCOUNT_FILE) { files::directory_of(&real) } else { &real };
-        let Some(first) = file.keys.sole().filter(|_| wallet.is_dir()) else { return Ok(file) };
+        let Some(first) = file.keys.sole() else { return Ok(file) };
         let is_later = |key: &PathBuf| {
             let name = key.file_stem().and_then(|stem| parse_key_name(stem.to_str()?));
             name.is_some_and(|(scheme, number)| number > 0 || first.get(scheme).is_none())
         };
         // Whoever may not look into `keys/` has in effect only a copy of the public file.
         let keys = KeyDir::new(wallet.join("keys"), None).paths().unwrap_or_default();
-        if wallet.join(REKEYED).exists() || keys.iter().any(is_later) {
+        if file.replaced || wallet.join(REKEYED).exists() || keys.iter().any(is_later) {
             let cause =
                 format!("the wallet has made keys to replace those in this file. {NEW_WALLET}");
             return Err(FileError::at(path)(cause).into());
@@ -143,8 +153,16 @@ impl Wallet {
         }
         let keys = make()?.into();
         let id = AccountId::in_asset(asset, kind, &keys);
-        let file =
-            AccountFile { format: Format, id, keys, dated: kind == AccountKind::Dated, asset };
+        let dated = kind == AccountKind::Dated;
+        let file = AccountFile {
+            kind: FileKind::Account,
+            format: Format,
+            id,
+            keys,
+            dated,
+            asset,
+            replaced: false,
+        };
         files::create_json(&path, &file).map_err(FileError::at(&path))?;
         Ok(Self { id, directory: directory.to_owned(), custody: None, holders: None })
     }
@@ -252,7 +270,8 @@ impl Wallet {
     /// Makes new keys beside those that it has. They are on disk before it returns.
     pub fn add_keys(&self, suite: Suite) -> Result<Signer> {
         self.require_no_stray_passphrase()?;
-        new_keys(&self.directory, suite)
+        let signer = new_keys(&self.directory, suite)?;
+        self.note_later_keys().map(|()| signer)
     }
 
     /// Fails if the environment gives a passphrase and no key file is under one. It may be meant for
@@ -264,8 +283,13 @@ impl Wallet {
         Ok(())
     }
 
-    /// Notes that it has made new keys elsewhere, such as in a token.
+    /// Notes that it has made new keys, so that its first ones get no further account.
     pub fn note_later_keys(&self) -> Result<()> {
+        let (path, file) = (self.account_file(), AccountFile::read(&self.directory)?);
+        if !file.replaced && file.keys.sole().is_some() {
+            let marked = AccountFile { replaced: true, ..file };
+            files::write_json(&path, &marked).map_err(FileError::at(&path))?;
+        }
         let path = self.directory.join(REKEYED);
         Ok(files::replace(&path, &[]).map_err(FileError::at(&path))?)
     }
@@ -319,6 +343,21 @@ pub async fn require_unreplaced(light: &Light, owner: &Owner) -> Result<()> {
         light.assets().await?.into_iter().skip(1).map(|it| it.terms.map(|terms| terms.code));
     let accounts = Vec::from_iter(iproduct!(holders.chain(joint), kinds, codes.chain([None])));
     stream::iter(accounts).map(Ok).try_for_each_concurrent(ACCOUNTS_AT_ONCE, check).await
+}
+
+impl Light {
+    /// As [`require_unreplaced`], for the opening of `account` with `keys`.
+    pub async fn require_fit_to_open(&self, account: AccountId, keys: &Owner) -> Result<()> {
+        // Sole keys that were replaced on this network have their account already.
+        if keys.sole().is_some() {
+            return Ok(());
+        }
+        match require_unreplaced(self, keys).await {
+            // An account that exists gets nothing new by an opening, which may be a repeat.
+            Err(_) if self.account(account).await.is_ok() => Ok(()),
+            checked => checked,
+        }
+    }
 }
 
 /// The account `id`. One node of two is not believed on its absence, and the other gets time to

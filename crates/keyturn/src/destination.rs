@@ -44,6 +44,8 @@ const OWN_NAMES: &[&str] = &[
     "operator.json",
     "paid-files",
     "pin-refused",
+    "prepared",
+    "rekeyed",
     "sent",
     "signed",
     "signer.json",

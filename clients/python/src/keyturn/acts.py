@@ -6,11 +6,17 @@ from .clearing import Accept, AssetCode, Decline, Hold, Issue, Pledge, Redeem, S
 from .details import Details
 from .encoding import decode, encode, from_hex
 from .errors import Invalid
+from .files import require_only
 from .owners import owner_from_json
 from .transfers import Action, Open, OpenIn, Pay
 
 
 def act_from_json(act: Any, to: bytes, amount: int) -> Action:
+    require_only(act, *act_to_json(action := _action(act, to, amount)))
+    return action
+
+
+def _action(act: Any, to: bytes, amount: int) -> Action:
     match act:
         case {"action": "open", "keys": keys, "kind": "lasting" | "dated" as kind}:
             owner, dated = owner_from_json(keys), kind == "dated"

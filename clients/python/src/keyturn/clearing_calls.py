@@ -14,7 +14,7 @@ from .encoding import Hash, encode
 from .errors import Invalid, NodeError, Rejected, require
 from .intents import NewReference
 from .queries import Queries
-from .reader import Reader, VerifiedReceipt
+from .reader import VerifiedReceipt
 from .references import Name
 from .searching import Search
 from .transfers import Action, Reason, Unpaid
@@ -43,7 +43,7 @@ class ClearingCalls(ABC):
 
     def assets(self) -> tuple[Asset, ...]:
         """Each asset's terms and supply, from protocol version 5 on."""
-        return self._queries.ask_newest(Reader.assets)
+        return self._queries.assets()
 
     def issue(self, issuer: Wallet, amount: int, reference: Name) -> VerifiedReceipt:
         return self._once(issuer, Issue(amount), reference, 0)

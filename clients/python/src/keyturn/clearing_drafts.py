@@ -12,7 +12,6 @@ from .errors import require
 from .lines import Line
 from .owners import Identity, Owner
 from .references import Name
-from .replaced import check_can_open
 from .transfers import Action, Open, OpenIn
 from .wallet import Wallet, account_of, read_account_file
 
@@ -90,7 +89,6 @@ class ClearingDrafts(ClearingCalls):
         keys, dated, asset = (
             read_account_file(keys) if isinstance(keys, str | Path) else Identity(keys)
         )
-        check_can_open(self._queries, keys)
         if asset is None:
             return Open(keys, amount, dated=dated)
         return OpenIn(keys, amount, dated=dated, asset=AssetCode(asset))

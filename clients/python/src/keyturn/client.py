@@ -25,7 +25,7 @@ from .drafting import (
 )
 from .drafts import Draft
 from .encoding import U64, Hash, encode
-from .errors import require
+from .errors import KeyFileError, require
 from .expectations import Expected
 from .following import Incoming, Start, cursor_now, follow
 from .gathering import Gatherer
@@ -41,10 +41,10 @@ from .proofs import Checkpoint
 from .queries import PAGE_ENTRIES, Queries
 from .reader import Account, VerifiedReceipt
 from .references import Name, make_reference, require_ordinary
-from .replaced import check_not_overtaken, check_unreplaced
+from .replaced import check_not_overtaken
 from .results import Result, receipt_in
 from .searching import Search
-from .signer import Signer
+from .signer import Signer, unsaved
 from .statements import statement
 from .submitting import Submission, submit_signed
 from .terms_calls import TermsCalls
@@ -269,9 +269,23 @@ class Client(TermsCalls):
         return self._once(wallet, action, reference, since, Details.of(memo, created))
 
     def rekey(
-        self, wallet: Wallet, signer: Signer, reference: Name | NewReference, *, since: int = 0
+        self,
+        wallet: Wallet,
+        signer: Signer,
+        reference: Name | NewReference,
+        *,
+        since: int = 0,
+        without_backup: bool = False,
     ) -> VerifiedReceipt:
-        """Adds the keys of `signer` to the wallet, on disk too, and then gives them to the account."""
+        """Gives the account the keys of `signer`, once the wallet has them on disk.
+
+        Keys that are in no file yet can be in no backup, so they need `without_backup`.
+        """
+        if unsaved(signer.keys) and not without_backup:
+            raise KeyFileError(
+                "the new keys are in no file, so no backup has them. First call wallet.add(signer) "
+                "and back the wallet up, or else give without_backup=True"
+            )
         action = Rekey.to(
             signer, self.genesis.hash, wallet.account, make_reference(_name(reference))
         )
@@ -351,7 +365,6 @@ class Client(TermsCalls):
 
         With the file `grants`, a frozen account claims them, and only the new ones sign.
         """
-        check_unreplaced(self._queries, keys)
         return draft_rekey(self._queries, account_of(sender), keys, valid_hours, grants)
 
     def check_draft(self, draft: Draft, wallet: Wallet | None = None, *, since: int = 0) -> float:

@@ -19,7 +19,7 @@ from .owners import Joint, Owner, strength_of
 from .queries import Queries
 from .reader import Account, Reader, VerifiedReceipt
 from .receivers import require_covered, require_known
-from .replaced import check_unreplaced
+from .replaced import check_new_power, check_unreplaced
 from .searching import Search, require_awake
 from .sent_history import fetch_history, fetch_proved_state, fresh_reference
 from .signer import check_can_receive
@@ -66,6 +66,7 @@ def draft_order(
     for line in lines:
         if isinstance(line.act, Open):
             check_can_receive(line.act.keys, queries.trust.committee.version)
+            check_new_power(queries, account, line.act)
     _require_not_frozen(queries, account)
     draft = _empty_draft(queries, account, None, isinstance(account.keys, Joint))
     draft = replace(draft, payments=tuple(lines), atomic=atomic)
@@ -118,6 +119,7 @@ def draft_rekey(
     queries: Queries, sender: bytes, keys: Owner, hours: float | None, grants: str | Path | None
 ) -> Draft:
     account = queries.account(sender)
+    check_unreplaced(queries, account, keys)
     version = queries.trust.committee.version
     check_can_receive(keys, version)
     require(version >= 4 or not isinstance(keys, Joint), _needs_version_4("a joint account"))
@@ -154,7 +156,9 @@ def check_draft(queries: Queries, search: Search, draft: Draft) -> Account:
         raise Voided(f"the draft expired at height {draft.last_valid}; draft it again")
     require_keys(draft, account)
     if draft.new_keys is not None:
-        check_unreplaced(queries, draft.new_keys)
+        check_unreplaced(queries, account, draft.new_keys)
+    if draft.opening is not None:
+        check_new_power(queries, account, draft.opening)
     life = genesis.window_blocks * (LONG_WINDOWS if draft.long or draft.after else 1)
     blocks = draft.last_valid - account.height
     require(blocks <= life, f"the draft is dated ahead: it would wait for {blocks - life} blocks")

@@ -21,7 +21,7 @@ from .errors import (
     WrongHolder,
     require,
 )
-from .files import parse_json, read_json, write_document
+from .files import flag, parse_json, read_json, require_only, write_document
 from .genesis import Genesis
 from .holders import Approvals, Signing
 from .intents import Intent
@@ -35,6 +35,7 @@ from .transfers import (
     MAX_BULK_PAYMENTS,
     Cancel,
     Claim,
+    Open,
     Order,
     Outcome,
     Rekey,
@@ -46,6 +47,11 @@ from .wallet import Wallet
 _KIND = "keyturn-payments"
 _FORMAT_OF_VERSION_5, _FORMAT_OF_AN_ACT, _ATOMIC_FORMAT = _LONG_FORMATS = 2, 3, 4
 _WHAT = "a draft of payments"
+_FIELDS = (
+    *("kind", "format", "network", "sender", "since", "unpaid_through", "last_valid", "after"),
+    *("bulk_size", "cancel", "payments", "rekey", "claim", "keys", "history", "proof"),
+    *("approvals", "signatures"),
+)
 
 
 @dataclass(frozen=True)
@@ -105,11 +111,15 @@ class Draft:
         require(1 <= self.bulk_size <= MAX_BULK_PAYMENTS, "bulk_size must be from 1 to 256")
         kinds = sum(map(bool, (self.payments, self.rekey, self.claim)))
         require(kinds <= 1, "it has more than one of payments, a rekey and a claim")
+        is_change = bool(self.rekey or self.claim)
+        require(not (self.cancels and is_change), "a change of keys cannot have `cancel`")
         if self.atomic or self._has_act:
-            is_one_order = bool(self.payments) if self.atomic else len(self.payments) == 1
+            is_one_order = not is_change if self.atomic else len(self.payments) == 1
             require(
                 self.long and is_one_order and not self.cancels, "its fields do not go together"
             )
+        for line in self.payments:
+            line.require_true_to_act(self.sender)
         settles_terms = self.atomic and any(isinstance(it.act, Accept) for it in self.payments)
         if not (settles_terms or self.cancels):
             for line in self.payments:
@@ -183,6 +193,10 @@ class Draft:
         return self.keys if self.claim else None
 
     @property
+    def opening(self) -> Open | None:
+        return next((it.act for it in self.payments if isinstance(it.act, Open)), None)
+
+    @property
     def total(self) -> int:
         """Of its payments. A change of keys has none to go by, since it gives away all the money."""
         require(not (self.rekey or self.claim), "the draft gives the account to other keys")
@@ -247,8 +261,8 @@ class Draft:
     def _sign(self, wallet: Wallet, genesis: Genesis, approve: Callable[[], Approval]) -> Self:
         """`approve` raises unless the wallet may sign the payments."""
         self._check(genesis)
-        if self.new_keys is not None:
-            wallet.require_unreplaced_in(self.new_keys)
+        if (empowered := self.opening.keys if self.opening else self.new_keys) is not None:
+            wallet.require_unreplaced_in(empowered)
         signed, has_proved = self, False
         if self.rekey and self._lacking_proofs:
             # The order covers the proof, so that takes no further holder once it is whole.
@@ -344,7 +358,7 @@ class Draft:
                 Intent(Claim(self.keys, claim.grant.position, claim.grant.path), [claim.reference])
             ]
         size = len(self.payments) if self.atomic else 1 if self.cancels else self.bulk_size
-        for at in range(0, len(self.intents), size):
+        for at in range(0, len(self.intents), size or 1):
             yield self.intents[at : at + size]
 
     @property
@@ -380,21 +394,25 @@ class Draft:
     def _from_fields(cls, fields: Any) -> Self:
         require(fields["kind"] == _KIND, "it is of another kind")
         is_long = fields["format"] in _LONG_FORMATS
-        require(type(cancels := fields.get("cancel", False)) is bool, "cancel is not true or false")
         require(
             is_long or fields["format"] == FORMAT_VERSION, f"format {fields['format']!r} is unknown"
         )
+        require_only(fields, *_FIELDS)
         keys, rekey, after = owner_from_json(fields["keys"]), None, fields.get("after")
         if (change := fields.get("rekey")) is not None:
+            require_only(change, "reference", "keys", "proofs")
             reference, new = from_hex(change["reference"]), owner_from_json(change["keys"])
             proofs = _read_approvals(new, change.get("proofs", {}))
             rekey = KeyChange(encode(reference, Reference), new, proofs)
         if (claim := fields.get("claim")) is not None:
+            require_only(claim, "reference", "grant")
             reference, grant = from_hex(claim["reference"]), from_hex(claim["grant"])
             claim = KeyClaim(encode(reference, Reference), decode(GrantPath, grant))
         if isinstance(keys, Joint):
+            require(not fields.get("signatures"), "a joint account's draft has no `signatures`")
             approvals = fields.get("approvals", {})
         else:
+            require(not fields.get("approvals"), "only a joint account's draft has `approvals`")
             approvals = {"0": fields["signatures"]} if fields.get("signatures") else {}
         history, proof = fields.get("history"), fields.get("proof")
         draft = cls(
@@ -405,7 +423,7 @@ class Draft:
             unpaid_through=fields["unpaid_through"],
             last_valid=fields["last_valid"],
             long=is_long,
-            cancels=cancels,
+            cancels=flag(fields, "cancel"),
             atomic=fields["format"] == _ATOMIC_FORMAT,
             after=None if after is None else encode(from_hex(after), Hash),
             history=None if history is None else decode(SentHistory, from_hex(history)),

@@ -38,19 +38,34 @@ def parse_json(text: str, source: str, what: str, convert: Callable[[Any], T]) -
         raise Invalid(f"{source} is not {what}: {error}") from error
 
 
+def require_only(fields: Any, *known: str) -> None:
+    """Whoever wrote or read a further field may count on it."""
+    for name in fields.keys() - known:
+        raise Invalid(f"it has the unknown field {name!r:.40}")
+
+
+def flag(fields: Any, name: str) -> bool:
+    value = fields.get(name, False)
+    require(type(value) is bool, f"{name} is not true or false")
+    return bool(value)
+
+
 def _once_each(fields: list[tuple[str, Any]]) -> dict[str, Any]:
     """Parsers differ on a repeated field, and would take one file for two networks."""
     require(len(dict(fields)) == len(fields), "a field appears twice")
     return dict(fields)
 
 
-def write_file(file: Path, data: bytes | Iterable[bytes], *, replace: bool = True) -> None:
-    """Writes all of it or nothing, closed to other users, and returns once it is on disk."""
+def write_file(
+    file: Path, data: bytes | Iterable[bytes], *, replace: bool = True, mode: int = 0o600
+) -> None:
+    """Writes all of it or nothing, and returns once it is on disk."""
     handle, name = tempfile.mkstemp(dir=file.parent, prefix=f".{file.name}.", suffix=".tmp")
     try:
         with os.fdopen(handle, "wb") as temporary:
             temporary.writelines([data] if isinstance(data, bytes) else data)
             temporary.flush()
+            Path(name).chmod(mode)
             os.fsync(handle)
         (os.replace if replace else os.link)(name, file)
     finally:

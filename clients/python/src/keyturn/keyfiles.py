@@ -19,10 +19,8 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 from cryptography.x509 import ObjectIdentifier
 
 from . import pbes2
-from .encoding import encode
 from .errors import Invalid, KeyFileError, require
 from .files import write_file
-from .hashing import digest
 from .keys import PublicKey
 from .schemes import ED25519, ML_DSA_65, ML_DSA_87, SLH_DSA_128F, SLH_DSA_128S, PrivateKey, Scheme
 from .slh_dsa import SlhDsaPrivateKey
@@ -129,7 +127,7 @@ def _encode(key: PrivateKey) -> bytes:
 def _fingerprint(key: PrivateKey) -> str:
     """PKCS#8 has no checksum, and every seed is a valid key. RFC 7468 allows text before a block."""
     scheme = next(it for it in _SCHEMES.values() if isinstance(key, it.private_type))
-    return digest("key", encode(PublicKey(scheme.id, key.public_key().public_bytes_raw()))).hex()
+    return PublicKey(scheme.id, key.public_key().public_bytes_raw()).fingerprint.hex()
 
 
 def _check_mode(file: Path, status: os.stat_result) -> None:

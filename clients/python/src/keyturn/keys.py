@@ -53,6 +53,10 @@ class PublicKey:
         """Another process must know too that the private half is in no file."""
         return _unpickled, (self.scheme, self.key, self in UNSAVED)
 
+    @property
+    def fingerprint(self) -> bytes:
+        return digest("key", encode(self))
+
     def is_acceptable(self, version: int) -> bool:
         scheme = find_scheme(self.scheme)
         return (

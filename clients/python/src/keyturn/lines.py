@@ -7,9 +7,10 @@ from .acts import act_from_json, act_to_json, describe_act, party_and_amount
 from .details import MILLISECOND, NO_DETAILS, START_OF_1970, Details
 from .encoding import U64, encode, from_hex
 from .errors import Invalid, require
+from .files import require_only
 from .intents import Intent
 from .references import Name, make_reference
-from .transfers import Action, Open, Pay
+from .transfers import Action, Pay
 
 
 def amount_from_json(amount: Any) -> int:
@@ -51,6 +52,7 @@ class Line(NamedTuple):
 
     @classmethod
     def from_json(cls, fields: Any) -> Self:
+        require_only(fields, "line", "to", "amount", "reference", "memo", "created_ms", "act")
         amount, reference = amount_from_json(fields["amount"]), fields["reference"]
         require(isinstance(reference, str), f"the reference {reference!r:.40} is not text")
         details = Details(fields.get("created_ms"), Details.of(fields.get("memo", "")).memo)
@@ -60,9 +62,13 @@ class Line(NamedTuple):
             return line
         act = act_from_json(fields["act"], line.receiver, amount)
         encode(act)
-        is_honest = not isinstance(act, Open) or act.account == line.receiver
-        require(is_honest, f"{line.name} opens another account than it names")
         return line._replace(act=act)
+
+    def require_true_to_act(self, sender: bytes) -> None:
+        if self.act is not None:
+            to, amount = party_and_amount(self.act, sender)
+            needed = f"must have the `to` {to.hex()} and the `amount` {amount}, by its `act`"
+            require((self.receiver, self.amount) == (to, amount), f"{self.name} {needed}")
 
     def to_json(self) -> dict[str, object]:
         fields = {

@@ -9,10 +9,11 @@ from .intents import Intent, check_intents, payments_among
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
 from .receivers import require_covered, require_known, warn_if_frozen
+from .replaced import check_new_power
 from .results import Conflict, Result, receipt_in
 from .searching import Search, require_awake
 from .tally import Tally
-from .transfers import MAX_BULK_PAYMENTS, Claim, Order, Pay, Transfer
+from .transfers import MAX_BULK_PAYMENTS, Claim, Order, Pay, Rekey, Transfer
 from .wallet import Wallet
 
 # How many payments are on their way at a time. A node takes a burst of 8,192.
@@ -174,6 +175,9 @@ class _Run:
         last_valid = latest - (latest - self._slot) % _slots(window)
         orders = [intent.order(account.id, last_valid) for intent in intents]
         action = intents[0].action
+        if isinstance(action, Rekey):
+            self._wallet.require_newer(action.keys, account.keys)
+        check_new_power(self._queries, account, action, is_own=True)
         has_bulks = self._queries.trust.committee.version >= 3
         if self.together:
             if len(orders) < self.together:

@@ -4,6 +4,7 @@ from collections.abc import Callable, Collection, Iterator
 from typing import TypeVar
 
 from .accounts import Statement
+from .assets import Asset
 from .blocks import Evidence, Header
 from .deadline import Deadline
 from .errors import NodeError, require
@@ -69,6 +70,9 @@ class Queries:
         if not stale:
             at_least = max(at_least, self.trust.acknowledged_height())
         return self.ask_newest(lambda reader: reader.account(account, stale), deadline, at_least)
+
+    def assets(self) -> tuple[Asset, ...]:
+        return self.ask_newest(Reader.assets, at_least=self.trust.acknowledged_height())
 
     def await_height(self, account: bytes, height: int) -> int:
         """Returns a verified height that is no lower.

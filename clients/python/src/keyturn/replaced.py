@@ -1,32 +1,55 @@
 """Keys that a rekey has replaced get no new power, since they may have been stolen."""
 
 import time
+from itertools import product
 
 from .deadline import Deadline
 from .errors import Invalid, KeyFileError, NodeError, Timeout
-from .owners import Joint, Owner
+from .owners import Identity, Joint, Owner
+from .parallel import for_each
 from .queries import Queries
 from .reader import Account, Reader, VerifiedReceipt
 from .refusals import LASTING_CODES, RESTART_S
+from .transfers import Action, Claim, Open, Rekey
 
 
-def check_unreplaced(queries: Queries, owner: Owner) -> None:
+def check_new_power(
+    queries: Queries, sender: Account, action: Action, is_own: bool = False
+) -> None:
+    """Refuses an order that would give an account to keys which the chain shows to be replaced.
+
+    `is_own` if the sender's wallet holds its new keys. It may be racing a thief, so it then waits
+    for no second node.
+    """
+    if isinstance(action, Rekey | Claim) and action.keys != sender.keys:
+        check_unreplaced(queries, sender, action.keys, is_own)
+    # Sole keys that were replaced on this network have their account already. And an account that
+    # exists gets nothing new by an opening, which may be a repeat.
+    elif (
+        isinstance(action, Open)
+        and isinstance(action.keys, Joint)
+        and _find(queries, action.account) is None
+    ):
+        check_unreplaced(queries, sender, action.keys)
+
+
+def check_unreplaced(queries: Queries, sender: Account, owner: Owner, is_own: bool = False) -> None:
     """Refuses an owner with a holder whom its own account, or the owner's, has since replaced."""
-    firsts: list[Owner] = [*owner.holders, owner] if isinstance(owner, Joint) else [owner]
-    for first in firsts:
+
+    def check(first: Identity) -> None:
         # A holder needs no account of its own.
-        account = _find(queries, first)
-        if account and any(holder not in account.keys.holders for holder in first.holders):
+        account = (_shown if is_own else _find)(queries, first.account)
+        if account and any(holder not in account.keys.holders for holder in first.keys.holders):
             raise KeyFileError(
-                f"the account {first.account_id.hex()} has replaced these keys; "
+                f"the account {account.id.hex()} has replaced these keys; "
                 "make a new wallet, and name that"
             )
 
-
-def check_can_open(queries: Queries, owner: Owner) -> None:
-    """An account that exists gets nothing new by an opening, which may be a repeat."""
-    if isinstance(owner, Joint) and _find(queries, owner) is None:
-        check_unreplaced(queries, owner)
+    firsts: list[Owner] = [*owner.holders, owner] if isinstance(owner, Joint) else [owner]
+    assets = queries.assets() if sender.log_since else ()
+    codes = [None, *(it.terms.code for it in assets[1:] if it.terms)]
+    identities = [Identity(*it) for it in product(firsts, (False, True), codes)]
+    for_each(identities, check, queries.deadline())
 
 
 def check_not_overtaken(queries: Queries, rekey: VerifiedReceipt, keys: Owner) -> None:
@@ -64,14 +87,19 @@ def _has_outlasted_its_block(queries: Queries, rekey: VerifiedReceipt) -> bool:
     return may_be_rekeys[-1:] == [rekey.order.id]
 
 
-def _find(queries: Queries, owner: Owner) -> Account | None:
+def _shown(queries: Queries, account: bytes) -> Account | None:
+    states = queries.ask_each(lambda reader: reader.account(account), queries.deadline())
+    return max(states.values(), key=lambda it: it.height, default=None)
+
+
+def _find(queries: Queries, account: bytes) -> Account | None:
     """Absence has no proof, so one node of two is not believed. The other gets time to come back."""
     heard, patience = set[str](), Deadline(RESTART_S)
     deadline, at_least = queries.deadline(), queries.trust.acknowledged_height()
 
     def read(reader: Reader) -> Account:
         try:
-            return reader.account(owner.account_id)
+            return reader.account(account)
         except (Invalid, NodeError) as error:
             if isinstance(error, Invalid) or error.code in LASTING_CODES:
                 heard.add(reader.node.address.url)
@@ -88,6 +116,6 @@ def _find(queries: Queries, owner: Owner) -> Account | None:
         if patience.left() <= 0:
             raise NodeError(
                 "unreachable",
-                f"only one node says that {owner.account_id.hex()} has no account, so its keys may "
+                f"only one node says that {account.hex()} has no account, so its keys may "
                 "have been replaced. Try again, or name a further node",
             )

@@ -9,14 +9,14 @@ from .deadline import Deadline
 from .drafting import require_keys
 from .drafts import Draft
 from .earlier import results_of
-from .errors import NodeError, OrdersPruned, Timeout, Voided, require
+from .errors import KeyFileError, NodeError, OrdersPruned, Timeout, Voided, require
 from .intents import Intent, payments_among
 from .looking_up import own_entries, use_in
 from .past import Use, Uses
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
 from .receivers import require_covered
-from .replaced import check_unreplaced
+from .replaced import check_new_power
 from .results import Conflict, Judge, Result
 from .searching import Search
 from .sending import require_no_repeat
@@ -49,8 +49,9 @@ def submit_signed(queries: Queries, search: Search, transfer: Transfer) -> list[
         if unpaid:
             require_no_repeat(members, found, account, window)
             try:
+                check_new_power(queries, account, order.action)
                 tally.send(account, [transfer], queries.deadline())
-            except NodeError:
+            except (NodeError, KeyFileError):
                 # Its outcome may have come before it expired, or before its keys were replaced.
                 tally.take(search.ask_nodes(account, unpaid)[0])
                 if len(tally.results) < len(members):
@@ -126,8 +127,8 @@ class Submission:
                 require_covered(account, payments_among(due))
 
         self._tally.take(self._search.foresee(account, self._open(), check)[0])
-        if self._draft.new_keys is not None:
-            check_unreplaced(self._queries, self._draft.new_keys)
+        for intent in self._open():
+            check_new_power(self._queries, account, intent.action)
 
     def _unsent(self, account: Account, turn: int) -> list[Transfer]:
         """The orders that are still to be sent. It raises if one would repeat a payment."""

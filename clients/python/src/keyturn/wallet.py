@@ -9,10 +9,11 @@ from typing import Any, Self, TypeVar
 
 from .encoding import FORMAT_VERSION, U8, U64, Hash, encode, from_hex
 from .errors import Invalid, KeyFileError, TooFewSignatures, require
-from .files import make_directory, read_json, write_file
+from .files import flag, make_directory, read_json, require_only, write_file
 from .hashing import digest
-from .keys import Keys, Suite
+from .keys import Keys, PublicKey, Suite
 from .owners import NEWEST_VERSION, Identity, Joint, Owner, owner_from_json
+from .prepared import Prepared
 from .schemes import ED25519, find_scheme
 from .signer import JointSigner, Signer, SigningKey, check_can_receive, public_key, unsaved
 from .tokens import Token, TokenKey
@@ -39,7 +40,7 @@ class Wallet:
         self.directory: Path | None = None
         self._token: Token | None = None
         self._first_keys: Owner | None = signers[0].keys if signers and account is None else None
-        self._has_added_keys = False
+        self._prepared: Prepared | None = None
         self._passphrase: str | None = None
         self._private_keys = {
             public_key(key): key for signer in signers for key in signer.private_keys
@@ -95,11 +96,7 @@ class Wallet:
     def load(cls, directory: str | Path, passphrase: str | None = None) -> Self:
         """Reads what `create` or `keyturn account new` made. For a token, `passphrase` is the PIN."""
         identity = _read_keys(Path(directory, "account.json"))
-        try:
-            signers = [Signer.load(key, passphrase=passphrase) for key in _key_files(directory)]
-        except KeyFileError as error:
-            raise KeyFileError(f"{error}. If it is damaged, restore it from a backup") from None
-        wallet = cls(*signers, account=identity.account)
+        wallet = cls(*_stored_signers(directory, passphrase), account=identity.account)
         wallet._first_keys = identity.keys
         return wallet._stored_in(directory, passphrase)
 
@@ -118,7 +115,7 @@ class Wallet:
             raise KeyFileError(f"the wallet {_NOT_PLAIN}")
         if self._first_keys is None or self._first_keys.account_id != self.account:
             raise KeyFileError("the wallet does not know the keys that open its account")
-        if self._has_added_keys or self._has_replaced(self._first_keys):
+        if self._prepared or self._has_replaced(self._first_keys):
             raise KeyFileError(f"{_REPLACED}. Client.account has the account's present keys")
         return self._first_keys
 
@@ -170,14 +167,32 @@ class Wallet:
 
     def add(self, signer: Signer) -> None:
         """Takes more keys. A wallet with a directory first saves them, under its passphrase."""
-        new = [key for key in signer.private_keys if public_key(key) not in self._private_keys]
-        if self.directory is not None and new:
-            self._require_no_token()
-            self._require_no_stray_passphrase(self.directory)
-            Signer(*new).save(self.directory / "keys", self._passphrase)
-            _log.warning("back up %s now: no earlier backup has its new keys", self.directory)
-        self._private_keys |= {public_key(key): key for key in new}
-        self._has_added_keys |= bool(new)
+        taken = {public_key(key): key for key in signer.private_keys}
+        note = None
+        if not taken.keys() <= self._private_keys.keys():
+            older = tuple(key.fingerprint for key in self._private_keys)
+            note = Prepared(signer.keys.fingerprint, older)
+        if self.directory is not None:
+            self._store(self.directory, taken, note)
+        self._private_keys |= taken
+        self._prepared = note or self._prepared
+
+    def require_newer(self, new: Owner, present: Owner) -> None:
+        """Refuses to go from the `present` keys to any that the account may have had before."""
+        if present in (new, self._first_keys) or present.account_id == self.account:
+            return
+        notes = (self._prepared, Prepared.read(self.directory) if self.directory else None)
+        own = {
+            key.fingerprint
+            for it in present.holders
+            for key in it.keys
+            if key in self._private_keys
+        }
+        if not any(it and it.keys == new.fingerprint and own <= {*it.older} for it in notes):
+            raise KeyFileError(
+                "these keys are not waiting for a rekey, so a later one may have replaced them; "
+                "make new ones"
+            )
 
     def prepared(self, fingerprint: bytes) -> Signer:
         """The keys with this `keys.fingerprint`, which `add` has saved for a later `Client.rekey`."""
@@ -204,6 +219,30 @@ class Wallet:
         """Where earlier releases noted what it signed, as its own or as a holder of `account`."""
         other = f"for-{account.hex()}" if account and account != self.account else ""
         return self.directory and self.directory / "signed" / other / network.hex()
+
+    def _store(
+        self, directory: Path, keys: dict[PublicKey, SigningKey], note: Prepared | None
+    ) -> None:
+        """It goes by what is stored now, since a file may have gone since the wallet was loaded."""
+        if self._token is not None:
+            stored = {it.public for it in self._token.find_keys()}
+        else:
+            stored = {it.keys.keys[0] for it in _stored_signers(directory, self._passphrase)}
+        if not (lacking := [key for public, key in keys.items() if public not in stored]):
+            return
+        self._require_no_token()
+        self._require_no_stray_passphrase(directory)
+        is_generated = bool(unsaved(Signer(*lacking).keys))
+        Signer(*lacking).save(directory / "keys", self._passphrase)
+        _log.warning("back up %s now: no earlier backup has its new keys", directory)
+        if note is not None:
+            try:
+                _mark_as_replaced(directory / "account.json")
+                # Keys from elsewhere may be old, so no later command is advised to take them.
+                if is_generated:
+                    note.write(directory)
+            except OSError as error:
+                raise KeyFileError(f"cannot write in {directory}: {error.strerror}") from error
 
     def _has_replaced(self, first: Owner) -> bool:
         return self.directory is not None and _has_later_keys(self.directory, first)
@@ -248,7 +287,8 @@ def read_account_file(path: str | Path) -> Identity:
     """That of an `account.json` or a wallet."""
     file = Path(path, "account.json") if Path(path).is_dir() else Path(path)
     identity, real = _read_keys(file), file.resolve()
-    if real.name == "account.json" and _has_later_keys(real.parent, identity.keys):
+    is_in_wallet = real.name == "account.json"
+    if _is_marked(file) or (is_in_wallet and _has_later_keys(real.parent, identity.keys)):
         raise KeyFileError(f"{file}: {_REPLACED}")
     return identity
 
@@ -288,8 +328,27 @@ def _has_later_keys(directory: Path, first: Owner) -> bool:
     if not isinstance(first, Keys):
         return False
     names = {f"{find_scheme(scheme).name}.0.key" for scheme in first.schemes}
-    is_marked = (directory / "rekeyed").exists()
+    is_marked = (directory / "rekeyed").exists() or _is_marked(directory / "account.json")
     return is_marked or any(key.name not in names for key in _key_files(directory))
+
+
+def _is_marked(file: Path) -> bool:
+    return _read(file, "keyturn-account", lambda fields: flag(fields, "replaced"))
+
+
+def _mark_as_replaced(file: Path) -> None:
+    """Copies of the file then show it on other networks too, where no chain does."""
+    fields = _read(file, "keyturn-account", dict)
+    if isinstance(_first_keys(fields).keys, Keys) and not flag(fields, "replaced"):
+        text = json.dumps(fields | {"replaced": True}, indent=2)
+        write_file(file, f"{text}\n".encode(), mode=file.stat().st_mode)
+
+
+def _stored_signers(directory: str | Path, passphrase: str | None) -> list[Signer]:
+    try:
+        return [Signer.load(key, passphrase=passphrase) for key in _key_files(directory)]
+    except KeyFileError as error:
+        raise KeyFileError(f"{error}. If it is damaged, restore it from a backup") from None
 
 
 def _is_in_the_clear(key: Path) -> bool:
@@ -309,8 +368,9 @@ def _read_keys(file: Path) -> Identity:
 
 
 def _first_keys(fields: Any) -> Identity:
+    require_only(fields, "kind", "format", "id", "keys", "dated", "asset", "replaced")
     keys = owner_from_json(fields["keys"])
-    identity = Identity(keys, fields.get("dated") is True, fields.get("asset"))
+    identity = Identity(keys, flag(fields, "dated"), fields.get("asset"))
     require(_hash(fields["id"]) == identity.account, "the id is not that of the keys")
     return identity
 

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use keyturn_chain::{Amount, Founder, Genesis, Member, Weight};
+use keyturn_chain::{AccountId, Amount, Founder, Genesis, Member, Weight};
 use keyturn_crypto::{Keys, ProtocolVersion, PublicKey, Scheme, SecretKey, Signer, Suite};
 use keyturn_files::Purpose;
 use keyturn_files::files::create_directory;
@@ -146,6 +146,11 @@ pub fn read_accounts(path: &Path) -> Result<Vec<(Keys, Amount)>> {
             .map_err(|error| row.error(format!("{error:#}")))?;
         let joint = "an account of several holders cannot be in genesis; open it afterwards";
         let keys = account.keys.sole().ok_or_else(|| row.error(joint))?;
+        if account.id != AccountId::of(keys) {
+            let cause = "a `dated` account, or one that names an `asset`, cannot be in genesis; \
+                         open it afterwards";
+            return Err(row.error(cause));
+        }
         Ok((keys.clone(), row.get("balance")?))
     })?;
     if accounts.is_empty() {

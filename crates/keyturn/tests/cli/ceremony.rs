@@ -137,3 +137,15 @@ fn a_descriptor_that_is_repeated_after_a_failure_has_a_record_for_its_keys() {
     let label = keyturn_store::SigningRecord::find(&home.data_dir()).unwrap().label;
     assert_eq!(label.map(|it| it.fresh_keys), Some(keys));
 }
+
+#[test]
+fn a_list_is_refused_if_the_genesis_would_fund_another_account_than_it_names() {
+    let sandbox = founders();
+    for (name, kind) in [("dated", "--dated"), ("asset", "--asset EUR")] {
+        let mut new = sandbox.keyturn(&format!("account new {name} {kind}"));
+        assert!(new.env_remove("KEYTURN_NETWORK").output().unwrap().status.success());
+        fs::write(sandbox.path("accounts.csv"), format!("account,balance\n{name},5\n")).unwrap();
+        let refusal = sandbox.fails("bad_input", &format!("{BUILD} --out genesis.json a.json"));
+        assert!(refusal.contains(&format!("`{name}`")), "{refusal}");
+    }
+}

@@ -37,6 +37,6 @@ fn a_receipt_with_the_right_reference_fails_for_another_receiver_amount_or_sende
     sandbox.ok("account new bank --suite classical");
     sandbox.ok("account open bank --from test:0 --amount 5 --receipt opening");
     sandbox.ok("receipt verify opening --to bank --amount 5");
-    let rekey = sandbox.ok("account rekey bank --suite classical");
+    let rekey = sandbox.ok("account rekey bank --without-backup --suite classical");
     sandbox.fails("invalid", &format!("receipt get {} --to bank", rekey["id"].as_str().unwrap()));
 }

@@ -20,15 +20,15 @@ fn no_account_is_given_the_keys_that_a_holder_has_replaced() {
     for wallet in ["ann", "shop"] {
         sandbox.ok(&format!("account open {wallet} --from test:0 --amount 10"));
     }
-    sandbox.ok("account rekey ann --suite lattice");
+    std::fs::copy(sandbox.path("ann/account.json"), sandbox.path("ann.json")).unwrap();
+    sandbox.ok("account rekey ann --without-backup --suite lattice");
     let joint = "account new joint --threshold 2 --holder bob";
     for holder in ["ann", "ann/account.json"] {
         let (status, json) = sandbox.run(&format!("{joint} {holder}"));
         assert!(status == 1 && json.to_string().contains("Replaced keys"), "{json}");
     }
 
-    // A copy of the public file shows nothing, so the chain is asked before the keys get power.
-    std::fs::copy(sandbox.path("ann/account.json"), sandbox.path("ann.json")).unwrap();
+    // An older copy of the public file shows nothing, so the chain is asked before the keys get power.
     sandbox.ok(&format!("{joint} ann.json"));
     for command in [
         "account open joint --from test:0 --amount 5000",
@@ -53,7 +53,7 @@ fn a_holder_who_rekeys_while_the_change_waits_is_not_installed() {
     sandbox.ok("payment draft --from firm --new-keys board --out draft");
     sandbox.ok("payment sign draft --from eve --out signed");
     sandbox.ok("payment sign signed --from firm --out signed");
-    sandbox.ok("account rekey dee --suite classical");
+    sandbox.ok("account rekey dee --without-backup --suite classical");
     for step in [
         "sign draft --from dee --offline --out x",
         "sign draft --from eve --out x",
@@ -88,7 +88,7 @@ fn one_node_of_two_does_not_hide_a_rekey_while_the_other_restarts() {
     let dee = &*sandbox.ok("account new dee")["id"].as_str().unwrap().to_owned().leak();
     sandbox.ok("account open dee --from test:0 --amount 10");
     std::fs::copy(sandbox.path("dee/account.json"), sandbox.path("dee.json")).unwrap();
-    sandbox.ok("account rekey dee --suite lattice");
+    sandbox.ok("account rekey dee --without-backup --suite lattice");
     let liar = Relay::new(api(&net, 0), dee, Fault::Refuse(ErrorCode::NotFound));
     let honest =
         Relay::new(api(&net, 0), dee, Fault::Times(4, Fault::Refuse(ErrorCode::Stalled).into()));
@@ -110,7 +110,7 @@ fn an_opening_is_repeated_after_its_wallet_has_rekeyed() {
     sandbox.ok("account new bank --suite classical");
     let open = "account open bank --from test:0 --amount 10 --reference opening";
     let first = sandbox.ok(open);
-    sandbox.ok("account rekey bank --suite lattice");
+    sandbox.ok("account rekey bank --without-backup --suite lattice");
     assert_eq!(sandbox.ok(open)["id"], first["id"]);
 }
 
@@ -151,10 +151,10 @@ fn the_first_step_repeated_without_prepare_gives_the_account_no_keys_that_the_ba
     let sandbox = open_bank();
     let second_step = prepare(&sandbox);
     sandbox.snapshot("bank", "backup");
-    sandbox.fails("refused", "account rekey bank --suite lattice");
+    sandbox.fails("refused", "account rekey bank --without-backup --suite lattice");
     sandbox.ok(&second_step);
     sandbox.ok("transfer --from backup --to test:1 --amount 1 --reference a");
-    sandbox.ok("account rekey bank --suite lattice");
+    sandbox.ok("account rekey bank --without-backup --suite lattice");
 }
 
 #[test]
@@ -195,13 +195,13 @@ fn at_a_terminal_a_rekey_waits_for_the_backup() {
 #[test]
 #[cfg(feature = "protocol-2")]
 #[should_panic(expected = "the replaced keys hold the money")]
-fn known_limit_keys_that_were_replaced_on_another_network_get_no_account() {
+fn known_limit_a_copy_from_before_a_rekey_on_another_network_gets_no_account() {
     let [first, second] = [Sandbox::new(), Sandbox::new()];
     first.network(&quick(1));
     first.ok("account new ann --suite classical");
     first.ok("account open ann --from test:0 --amount 10");
-    first.ok("account rekey ann --suite lattice");
     std::fs::copy(first.path("ann/account.json"), second.path("ann.json")).unwrap();
+    first.ok("account rekey ann --without-backup --suite lattice");
 
     second.network(&quick(1));
     second.ok("account new bob --suite classical");

@@ -83,9 +83,10 @@ fn overlap_two_rekeys(token: &Token) {
     let sandbox = token.sandbox;
     assert!(sandbox.command("cp").args(["-a", "bank", "copy"]).status().unwrap().success());
     token.set_fault("pause");
-    let mut late = token.keyturn("account rekey copy --suite lattice").spawn().unwrap();
+    let mut late =
+        token.keyturn("account rekey copy --without-backup --suite lattice").spawn().unwrap();
     until("the copy has its label", || !sandbox.path("fault").exists());
-    token.ok("account rekey bank --suite lattice");
+    token.ok("account rekey bank --without-backup --suite lattice");
     token.set_fault("");
     assert!(!late.wait().unwrap().success());
 }
@@ -314,7 +315,7 @@ fn a_stale_pin_never_locks_the_token() {
     sandbox.stopped_network(&quick(1));
     fs::write(sandbox.path("pin"), "a stale pin").unwrap();
     for _ in 0..12 {
-        let refusal = token.refusal("account rekey wallet --suite lattice");
+        let refusal = token.refusal("account rekey wallet --without-backup --suite lattice");
         assert!(refusal.contains("delete wallet/pin-refused"), "{refusal}");
     }
     fs::write(sandbox.path("pin"), PIN).unwrap();
@@ -339,7 +340,7 @@ fn a_wallet_in_a_token_gets_its_new_keys_there() {
     let (net, token) = (sandbox.network(&crate::paying::version_3(1)), Token::new(&sandbox));
     token.make("account new bank --suite classical");
     sandbox.ok("account open bank --from test:0 --amount 100");
-    token.ok("account rekey bank --suite classical");
+    token.ok("account rekey bank --without-backup --suite classical");
     activation(&sandbox, &net, &pass(&sandbox, 0..1, "--classical-accounts frozen"));
     until("it is frozen", || sandbox.ok("account show bank")["frozen"] == true);
     let printed = token.ok("account replace bank");
@@ -353,7 +354,7 @@ fn a_wallet_in_a_token_gets_its_new_keys_there() {
     sandbox.ok(&format!("schedule approve {grant} --proposal {id}"));
     activation(&sandbox, &net, id);
     token.ok("account claim bank --grant-keys grants.csv");
-    token.ok("account rekey bank --suite hybrid");
+    token.ok("account rekey bank --without-backup --suite hybrid");
     assert!(!sandbox.path("bank/keys").exists());
 }
 

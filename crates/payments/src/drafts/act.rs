@@ -9,15 +9,16 @@ use serde::{Deserialize, Serialize};
 
 /// What such a line has beyond its account and its amount.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(tag = "action", rename_all = "snake_case")]
+#[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Act {
     Open {
         keys: Owner,
         kind: AccountKind,
         asset: Option<AssetCode>,
     },
-    Issue,
-    Redeem,
+    // Serde would ignore all further fields of a variant with no braces.
+    Issue {},
+    Redeem {},
     Suspend {
         suspension: Suspension,
     },
@@ -44,8 +45,8 @@ impl Act {
             Action::Open { keys, kind, asset, .. } => {
                 Self::Open { keys: keys.clone(), kind: *kind, asset: *asset }
             }
-            Action::Issue { .. } => Self::Issue,
-            Action::Redeem { .. } => Self::Redeem,
+            Action::Issue { .. } => Self::Issue {},
+            Action::Redeem { .. } => Self::Redeem {},
             Action::Suspend { suspension, .. } => Self::Suspend { suspension: *suspension },
             Action::Hold { blocks, terms, .. } => {
                 Self::Hold { blocks: *blocks, terms: terms.as_deref().copied() }
@@ -70,8 +71,8 @@ impl Act {
         };
         match self {
             Self::Open { keys, kind, asset } => Action::Open { keys, amount, kind, asset },
-            Self::Issue => Action::Issue { amount },
-            Self::Redeem => Action::Redeem { amount },
+            Self::Issue {} => Action::Issue { amount },
+            Self::Redeem {} => Action::Redeem { amount },
             Self::Suspend { suspension } => Action::Suspend { account: to, suspension },
             Self::Hold { blocks, terms } => {
                 Action::Hold { receiver: to, amount, blocks, terms: terms.map(Into::into) }

@@ -53,8 +53,15 @@ impl TryFrom<u16> for Form {
 }
 
 #[derive(Serialize, Deserialize)]
-#[serde(tag = "kind", rename = "keyturn-payments")]
+pub(super) enum Kind {
+    #[serde(rename = "keyturn-payments")]
+    Payments,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Document {
+    pub(super) kind: Kind,
     pub format: Form,
     /// The genesis hash.
     pub network: Hash,
@@ -98,6 +105,7 @@ pub struct Document {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Rekey {
     pub reference: Reference,
     pub keys: Owner,
@@ -107,12 +115,14 @@ pub struct Rekey {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Claim {
     pub reference: Reference,
     pub grant: Encoded<GrantPath>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Line {
     /// Its line in the file of payments.
     pub line: u64,
@@ -154,6 +164,7 @@ impl Document {
     /// One that orders nothing yet, and is short.
     pub(super) fn empty(light: &Light, sender: AccountId, keys: Owner, height: Height) -> Self {
         Self {
+            kind: Kind::Payments,
             format: Form::Early,
             network: light.network(),
             sender,
@@ -193,6 +204,15 @@ impl Document {
         if self.history.as_ref().zip(self.after).is_some_and(|(it, after)| it.0.hash() != after) {
             return Err(bad("the file was changed: its history does not lead to its `after`"));
         }
+        match self.keys.sole() {
+            Some(_) if !self.approvals.is_empty() => {
+                return Err(bad("only a joint account's draft has `approvals`"));
+            }
+            None if !self.signatures.is_empty() => {
+                return Err(bad("a joint account's draft has no `signatures`"));
+            }
+            _ => {}
+        }
         let has_details = |line: &Line| line.created_ms.is_some() || !line.memo.is_empty();
         let is_mixed = match self.format {
             Form::Early => self.cancel || self.payments.iter().any(has_details),
@@ -222,11 +242,19 @@ impl Document {
             let memo = Memo::new(memo.as_bytes()).map_err(|error| bad(&error.to_string()))?;
             match act {
                 _ if self.cancel => payroll.push_cancel(row, created),
-                Some(act) => payroll.push_action(
-                    row,
-                    act.clone().action(to, amount),
-                    Details { created, memo },
-                ),
+                Some(act) => {
+                    let action = act.clone().action(to, amount);
+                    let reference = row.reference.reference();
+                    let order = Order::new(self.sender, reference, self.last_valid, action);
+                    let (_, party, moved) = order.effect();
+                    if (party, moved) != (to, amount) {
+                        return Err(bad(&format!(
+                            "the file was changed: by its `act`, line {line} must have the `to` \
+                             {party} and the `amount` {moved}"
+                        )));
+                    }
+                    payroll.push_action(row, order.action, Details { created, memo });
+                }
                 None => payroll.push(row, Details { created, memo }),
             }
         }
@@ -303,6 +331,14 @@ impl Document {
     /// The keys that the account is to get.
     pub fn new_keys(&self) -> Option<&Owner> {
         self.rekey.as_ref().map(|it| &it.keys).or(self.claim.as_ref().map(|_| &self.keys))
+    }
+
+    /// The account that it opens, and that account's keys.
+    pub fn opening(&self) -> Option<(AccountId, &Owner)> {
+        match &self.payments[..] {
+            [Line { to, act: Some(Act::Open { keys, .. }), .. }] => Some((*to, keys)),
+            _ => None,
+        }
     }
 
     /// Fails if the file was changed after anyone signed it.

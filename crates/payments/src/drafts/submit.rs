@@ -25,7 +25,6 @@ impl Document {
     pub async fn change_keys(&self, light: &Light, transfers: Vec<Transfer>) -> Result<Paid> {
         let change =
             self.change_of_keys()?.ok_or_else(|| Error::bad_input("it changes no keys"))?;
-        self.check_new_holders(light).await?;
         self.send_one(light, change, transfers).await
     }
 
@@ -36,6 +35,7 @@ impl Document {
         order: Payment,
         transfers: Vec<Transfer>,
     ) -> Result<Paid> {
+        self.check_new_holders(light).await?;
         let search = self.search(&transfers, light.genesis().window_blocks);
         let payments = Payments { list: &[order], former: &[], search: Some(&search) };
         let client = Client::start_briefly(light.clone());
@@ -44,7 +44,10 @@ impl Document {
     }
 
     /// A holder may have replaced its keys since it signed. A change that is past gives them nothing new.
-    async fn check_new_holders(&self, light: &Light) -> Result<()> {
+    pub(super) async fn check_new_holders(&self, light: &Light) -> Result<()> {
+        if let Some((account, keys)) = self.opening() {
+            return Ok(light.require_fit_to_open(account, keys).await?);
+        }
         let Some(new) = self.new_keys() else { return Ok(()) };
         let present = light.account(self.sender).await?.0.keys;
         if present != *new && (self.claim.is_some() || present == self.keys) {

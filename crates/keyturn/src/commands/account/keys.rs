@@ -8,7 +8,7 @@ use futures_util::FutureExt;
 use keyturn_chain::control::Holder;
 use keyturn_chain::{AccountId, Action, Reference, Rekeying};
 use keyturn_client::{AccountFile, Client, Error, Light, Paid, Payer, Payment, Payments, Wallet};
-use keyturn_crypto::{Hash, Owner, Signer, Suite};
+use keyturn_crypto::{Hash, Keyring, Owner, Signer, Suite};
 use keyturn_payments::may_be_frozen;
 use keyturn_signer::{KeyStore, local_store};
 use serde_json::json;
@@ -34,6 +34,9 @@ pub struct Rekey {
     /// Make no keys, and give the account those for which --prepare printed this fingerprint
     #[arg(long, value_name = "FINGERPRINT", conflicts_with_all = ["suite", "prepare"])]
     keys: Option<Hash>,
+    /// Make the keys and send them at once. Until the next backup, the money is lost with this wallet
+    #[arg(long, conflicts_with_all = ["keys", "prepare"])]
+    without_backup: bool,
     #[command(flatten)]
     source: Source,
 }
@@ -67,12 +70,15 @@ impl Rekey {
     pub fn run(self) -> Result<Report> {
         let (wallet, store) = (Wallet::open(&self.wallet)?, store(&self.wallet)?);
         let (prepared, mut keys) = (Prepared::of(&self.wallet), self.keys);
-        if keys.is_none() && !self.prepare {
-            prepared.require(None)?;
-        }
-        if let Some(suite) = self.suite.filter(|_| self.prepare || can_ask()) {
+        let asks = can_ask() && !self.without_backup;
+        if let Some(suite) = self.suite.filter(|_| self.prepare || asks) {
+            let older = store.keyring().code(BAD_INPUT)?;
+            if !self.prepare {
+                let present = async |light| present_signer(&light, wallet.id, &older).await;
+                prepared.require(&self.source.run("the account", present)?.keys(), None)?;
+            }
             let made = add_keys(&*store, &self.wallet, suite)?.keys().fingerprint();
-            prepared.note(made)?;
+            prepared.note(made, &older)?;
             if self.prepare {
                 let fields = json!({"id": wallet.id, "suite": suite, "keys": made});
                 return Ok(Report::new(&fields, second_step(made)));
@@ -92,14 +98,13 @@ impl Rekey {
         let (account, keyring) = (wallet.id, store.keyring().code(BAD_INPUT)?);
         let prepared = keys.map(|keys| grants::signer_of(&keyring, keys)).transpose()?;
         self.source.run("a receipt", async |light| {
-            let payer = Payer::with_current_keys(&light, account, &keyring).await;
-            let old = payer.map_err(keyturn_payments::Error::of_sender)?.signer;
+            let old = present_signer(&light, account, &keyring).await?;
+            if keys == Some(old.keys().fingerprint()) {
+                return Ok(unchanged(account));
+            }
+            Prepared::of(&self.wallet).require(&old.keys(), keys)?;
             let new = match prepared {
-                Some(new) if new.keys() == old.keys() => return Ok(unchanged(account)),
-                Some(new) => {
-                    Prepared::of(&self.wallet).require(keys)?;
-                    new
-                }
+                Some(new) => new,
                 None => add_keys(store, &self.wallet, self.suite.expect("clap requires one"))?,
             };
             let (reference, keys) = (Reference(rand::random()), new.keys().into());
@@ -174,6 +179,11 @@ impl Claim {
             send(&light, &wallet, &signer, claim).await
         })
     }
+}
+
+async fn present_signer(light: &Light, account: AccountId, keyring: &Keyring) -> Result<Signer> {
+    let payer = Payer::with_current_keys(light, account, keyring).await;
+    Ok(payer.map_err(keyturn_payments::Error::of_sender)?.signer)
 }
 
 fn unchanged(account: AccountId) -> Report {

@@ -154,18 +154,12 @@ impl Open {
         let file = AccountFile::read(&self.account)?;
         let (id, kind, keys) = (file.id, file.kind(), file.keys);
         let replaced = AccountFile::read_for_new_use(&self.account).err();
-        // Sole keys that were replaced on this network have their account already.
         if keys.sole().is_none() || replaced.is_some() {
-            self.source.run("the holders' accounts", async |light| {
-                let checked = match replaced {
-                    Some(error) => Err(error),
-                    None => keyturn_client::require_unreplaced(&light, &keys).await,
-                };
-                // An account that exists gets nothing new by an opening, which may be a repeat.
-                if checked.is_err() && light.account(id).await.is_ok() {
-                    return Ok(());
-                }
-                Ok(checked?)
+            self.source.run("the holders' accounts", async |light| match replaced {
+                // The opening may be a repeat.
+                Some(_) if light.account(id).await.is_ok() => Ok(()),
+                Some(error) => Err(error.into()),
+                None => Ok(light.require_fit_to_open(id, &keys).await?),
             })?;
         }
         self.acting.run(

@@ -45,9 +45,10 @@ impl Sign {
         document.require_network(genesis.hash())?;
         let is_sole = document.keys.sole().is_some() && document.new_keys().is_none();
         // An account that was given another wallet's keys has an id of its own.
-        let [lasting, dated] = [AccountKind::Lasting, AccountKind::Dated]
-            .map(|it| AccountId::of_kind(it, &document.keys));
-        if is_sole && ![sender, lasting, dated].contains(&self.from.id(roots)?) {
+        let is_given = |path| AccountFile::read(path).is_ok_and(|it| it.keys == document.keys);
+        let has_its_keys = matches!(&self.from, Party::Path(path) if is_given(path));
+        let ids = [sender, AccountId::of_kind(AccountKind::Lasting, &document.keys)];
+        if is_sole && !has_its_keys && !ids.contains(&self.from.id(roots)?) {
             let cause = format!("the payments are from another account, {sender}");
             return Err(failure(BAD_INPUT, cause));
         }
@@ -81,7 +82,8 @@ impl Sign {
 /// The keys with which `wallet` may sign `document`.
 fn own_keys(wallet: &Path, document: &Document) -> Result<Keyring> {
     let first = AccountFile::read(wallet)?.keys;
-    if first.sole().zip(document.new_keys()).is_some_and(|(own, new)| new.holders().contains(own)) {
+    let new = document.new_keys().or(document.opening().map(|(_, keys)| keys));
+    if first.sole().zip(new).is_some_and(|(own, new)| new.holders().contains(own)) {
         AccountFile::read_for_new_use(wallet)?;
     }
     // A key that release 0.2 put in a token may be another holder's.

@@ -114,7 +114,7 @@ fn of_two_overlapping_lists_at_two_copies_one_settles_after_a_rekey() {
     let sandbox = Sandbox::new();
     let _net = sandbox.network(&quick(4));
     let copies = [member(&sandbox, "bank", "").0, Gateway::start(&sandbox, "--from bank")];
-    sandbox.ok("account rekey bank --suite lattice");
+    sandbox.ok("account rekey bank --without-backup --suite lattice");
     let order = orders(&sandbox);
     for round in 0..10 {
         let mut statuses = thread::scope(|scope| {

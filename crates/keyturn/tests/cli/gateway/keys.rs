@@ -20,7 +20,7 @@ fn pay_through_all_changes(sandbox: &Sandbox, new: &str, keyturn: impl Fn(&str) 
     thread::scope(|scope| {
         let changes = scope.spawn(|| {
             for suite in ["hybrid", "lattice"] {
-                succeed(keyturn(&format!("account rekey bank --suite {suite}")));
+                succeed(keyturn(&format!("account rekey bank --without-backup --suite {suite}")));
                 sandbox.ok(&format!("localnet migrate --dir net --suite {suite}"));
             }
         });
@@ -61,7 +61,7 @@ fn a_copy_that_lacks_the_new_keys_says_so_and_pays_once_it_has_them() {
     let (sandbox, _net) = with_bank(&quick(1));
     shell(&sandbox, "cp -a bank copy");
     let (gateway, rent) = (Gateway::start(&sandbox, "--from copy"), orders(&sandbox)("rent", 1));
-    sandbox.ok("account rekey bank --suite lattice");
+    sandbox.ok("account rekey bank --without-backup --suite lattice");
     refused(503, "missing_key", gateway.pay(&rent));
     refused(503, "missing_key", gateway.get("/readyz"));
     shell(&sandbox, "cp -a bank/keys copy");

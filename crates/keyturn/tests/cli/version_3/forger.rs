@@ -126,9 +126,10 @@ fn a_forger_of_ed25519_gains_nothing_and_the_true_owners_return_by_proposal() {
 
     tries_the_laggards_seat(&net, &forged);
     tries_the_links(&net, &forged);
-    for theft in
-        ["transfer --from thief --to test:9 --amount 500", "account rekey thief --suite lattice"]
-    {
+    for theft in [
+        "transfer --from thief --to test:9 --amount 500",
+        "account rekey thief --without-backup --suite lattice",
+    ] {
         sandbox.fails("frozen", theft);
     }
 

@@ -106,7 +106,7 @@ fn a_teller_goes_on_through_the_raise_both_migrations_a_rekey_and_the_death_of_a
         &|| (),
         &|| _ = activation(&sandbox, &net, &pass(&sandbox, 0..4, "--protocol-version 5")),
         &|| _ = sandbox.ok("localnet migrate --dir net --suite hybrid"),
-        &|| _ = sandbox.ok("account rekey bank --suite lattice"),
+        &|| _ = sandbox.ok("account rekey bank --without-backup --suite lattice"),
         &|| _ = sandbox.ok("localnet migrate --dir net --suite lattice"),
         &|| _ = net.kill(&[1]).unwrap(),
     ];

@@ -1,0 +1,167 @@
+"""Both clients refuse replaced keys at each step that would give them an account."""
+
+import shutil
+from dataclasses import replace
+from functools import partial
+
+import pytest
+
+from keyturn import KeyFileError, Signer, Wallet
+from local_network import LocalNetwork
+from test_clearing import issuer  # noqa: F401 (a fixture)
+
+KINDS = {"lasting": {}, "dated": {"dated": True}, "dollars": {"asset": "USD"}}
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    with LocalNetwork(tmp_path_factory.mktemp("net"), "--validators=1", version=5).running() as it:
+        yield it
+
+
+def unrefused(network, steps):
+    """Each step is a call, or the words of a command."""
+
+    def is_refused(step):
+        if not callable(step):
+            done = network.attempt(*step)
+            return done.returncode != 0 and "replace" in done.stdout
+        try:
+            step()
+        except KeyFileError as error:
+            return "replace" in str(error)
+        return False
+
+    return [step for step in steps if not is_refused(step)]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("order", ["open", "rekey"])
+def test_a_holder_who_has_rekeyed_gets_no_account(
+    request, network, client, bank, tmp_path, order, kind
+):
+    ann = Wallet.create(tmp_path / "ann", "classical", **KINDS[kind])
+    funder = request.getfixturevalue("issuer") if kind == "dollars" else bank
+    assert client.open(funder, ann.directory, 0, ann.account[:16]).settled
+    bob, file = Wallet.create(tmp_path / "bob", "classical"), tmp_path / "draft"
+    joint = Wallet.create_joint(tmp_path / "joint", 1, [client.account(ann.account).keys, bob.keys])
+    payer, out = ("--from", bank.directory), tmp_path / "out"
+    if order == "open":
+        start = partial(client.draft_open, bank, joint.directory, 5, "OPEN")
+        command = ("account", "open", joint.directory, *payer, "--amount=5", "--reference=OPEN")
+        steps = [command, (*command, "--draft", out), partial(client.open, *start.args)]
+        draft = start()
+    else:
+        start = partial(client.draft_rekey, bank, joint.keys)
+        steps = [("payment", "draft", *payer, "--new-keys", joint.directory, "--out", out)]
+        draft = start().sign(bob, network.genesis)
+    draft = replace(draft, last_valid=draft.unpaid_through + 100_000)
+    draft.save(file)
+    (signed := draft.sign(bank, network.genesis)).save(tmp_path / "signed")
+
+    ann.add(new := Signer.generate("classical"))
+    assert client.rekey(ann, new, "REKEY").settled
+    steps += [
+        start,
+        partial(client.sign_draft, draft, bank),
+        ("payment", "submit", tmp_path / "signed"),
+        partial(client.submit_draft, signed),
+        partial(client.submit, *signed.transfers()),
+    ]
+    assert unrefused(network, steps) == []
+
+
+@pytest.mark.parametrize("sender", ["python", "command"])
+@pytest.mark.parametrize("maker", ["python", "command"])
+def test_no_copy_of_a_wallet_brings_back_keys_that_it_once_prepared(
+    network, client, bank, tmp_path, maker, sender
+):
+    def prepare():
+        if maker == "command":
+            made = network.run("account", "rekey", bank.directory, "--suite=classical", "--prepare")
+            return bytes.fromhex(made["keys"])
+        Wallet.load(bank.directory).add(signer := Signer.generate("classical"))
+        return signer.keys.fingerprint
+
+    def by_python(directory, keys):
+        wallet = Wallet.load(directory)
+        assert client.rekey(wallet, wallet.prepared(keys), client.new_reference(wallet)).settled
+
+    def command(directory, keys):
+        return ("account", "rekey", directory, "--keys", keys.hex())
+
+    former = [(bank.directory, bank.keys.fingerprint)]
+    for number in range(3):
+        keys = prepare()
+        backup = shutil.copytree(bank.directory, tmp_path / f"backup-{number}")
+        former += [(backup, keys), (bank.directory, keys)]
+        if sender == "python":
+            by_python(bank.directory, keys)
+        else:
+            network.run(*command(bank.directory, keys))
+    for backup in tmp_path.glob("backup-*"):
+        shutil.copytree(bank.directory / "keys", backup / "keys", dirs_exist_ok=True)
+    steps = [step for it in former[:-2] for step in (command(*it), partial(by_python, *it))]
+    assert unrefused(network, steps) == []
+
+
+@pytest.mark.parametrize("maker", ["python", "command"])
+def test_a_copy_of_a_rekeyed_wallets_file_is_refused_where_no_chain_shows_the_rekey(
+    network, client, bank, tmp_path, maker
+):
+    ann = Wallet.create(tmp_path / "ann", "classical")
+    if maker == "python":
+        ann.add(Signer.generate("classical"))
+    else:
+        network.run("account", "rekey", ann.directory, "--suite=classical", "--prepare")
+    copy = shutil.copy(ann.directory / "account.json", tmp_path / "ann.json")
+    steps = [
+        ("account", "new", tmp_path / "joint", "--threshold=1", "--holder", bank.directory, copy),
+        ("account", "open", copy, "--from=test:0", "--amount=1"),
+        ("payment", "draft", "--from=test:0", "--new-keys", copy, "--out", tmp_path / "out"),
+        partial(Wallet.read_keys, copy),
+        partial(client.open, bank, copy, 1, "OPEN"),
+    ]
+    assert unrefused(network, steps) == []
+
+
+def test_a_rekey_stores_its_keys_again_if_their_files_have_gone(client, bank, shop):
+    bank.add(signer := Signer.generate("lattice"))
+    (bank.directory / "keys/ml-dsa-65.0.key").unlink()
+    assert client.rekey(bank, signer, "REKEY").settled
+    assert client.pay(Wallet.load(bank.directory), shop, 1, "A").settled
+
+
+def test_a_rekey_leaves_a_moment_for_the_backup_unless_its_caller_declines(client, bank):
+    with pytest.raises(KeyFileError, match="no backup"):
+        client.rekey(bank, signer := Signer.generate("lattice"), "REKEY")
+    assert client.account(bank.account).keys == bank.keys
+    assert client.rekey(bank, signer, "REKEY", without_backup=True).settled
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True)
+def test_known_limit_keys_that_held_an_account_for_a_while_do_not_get_it_back(
+    client, bank, tmp_path
+):
+    first, second = (Wallet.create(tmp_path / name, "classical") for name in ("first", "second"))
+    for old, new in ((bank, first), (first, second)):
+        draft = client.draft_rekey(bank, new.keys)
+        client.submit_draft(draft.sign(new, client.genesis).sign(old, client.genesis))
+    with pytest.raises(KeyFileError, match="replace"):
+        client.draft_rekey(bank, first.keys)
+
+
+def test_an_account_of_a_further_asset_signs_with_the_wallet_that_it_was_given(
+    request, network, client, tmp_path
+):
+    old, new = (Wallet.create(tmp_path / it, "classical", asset="USD") for it in ("old", "new"))
+    client.open(request.getfixturevalue("issuer"), old.directory, 0, old.account[:16])
+    payer, out = ("--from", old.directory), ("--out", file := tmp_path / "draft")
+    network.run("payment", "draft", *payer, "--new-keys", new.directory, "--valid-hours=1", *out)
+    for signer in (new, old):
+        network.run("payment", "sign", file, "--from", signer.directory, *out)
+    network.run("payment", "submit", file)
+    client.draft_open(old, new.directory, 0, "OPEN").save(file)
+    assert (
+        network.run_offline("payment", "sign", file, "--from", new.directory, *out)["lacking"] == 0
+    )
