@@ -3,12 +3,17 @@
 import asyncio
 import json
 from contextlib import suppress
+from pathlib import Path
 
 from ..program import attempt, keyturn
 from ..record import WALLETS, now
 from .faults import Faults
 
 KILLS = 6
+
+
+def transfers_in(file: Path) -> list[str]:
+    return [json.loads(line)["transfer"] for line in file.read_bytes().splitlines()]
 
 
 async def follow_payments(f: Faults) -> None:
@@ -21,5 +26,5 @@ async def follow_payments(f: Faults) -> None:
                 await asyncio.wait_for(attempt(*follow), f.random.uniform(0.05, 1))
         began, ending = now(), await keyturn(*follow, "--once")
     account = json.loads((wallet / "account.json").read_text())["id"]
-    written = [json.loads(line)["transfer"] for line in incoming.read_text().splitlines()]
+    written = transfers_in(incoming)
     f.tap.report(0, "follow", {"account": account}, began, ending | {"written": written})
