@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Committee, Genesis, ValidatorId};
-use keyturn_crypto::{Domain, Hash, Keyring, Keys, Signable, Signatures, Signer, try_signing};
+use keyturn_crypto::{
+    Domain, Hash, Keyring, Keys, Retired, Signable, Signatures, Signer, try_signing,
+};
 
 use super::directory::{Announcement, Whereabouts};
 use super::fault::Fault;
@@ -214,6 +216,12 @@ impl Identity {
     /// The validator whose keys of any recent committee it proved.
     pub fn recent_validator(&self) -> Option<ValidatorId> {
         self.proved.as_ref().map(|(validator, _)| *validator)
+    }
+
+    /// The same, if those keys have a post-quantum scheme that is not `retired`.
+    pub fn validator_without(&self, retired: &Retired) -> Option<ValidatorId> {
+        let (validator, keys) = self.proved.as_ref()?;
+        (keys.suite()?.strength_without(retired) > 0).then_some(*validator)
     }
 
     /// The validator whose keys it proved, while the pending proposal would seat them.

@@ -32,6 +32,7 @@ mod signing;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod turns;
 mod upkeep;
 mod uplink;
 
@@ -43,6 +44,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
+use accepting::Backlog;
 pub use address::{AddressError, PeerAddress};
 pub use board::{Board, Condition, Contact};
 pub use counters::Counters;
@@ -60,7 +62,7 @@ use keyturn_chain::{Committee, Genesis, ValidatorId};
 use keyturn_crypto::Keyring;
 use keyturn_protocol::{Message, Peer};
 pub use limits::{Allowance, RECENT_COMMITTEES};
-use limits::{COSTLY_STEPS_A_TURN, MESSAGE_BYTES_A_TURN, READ_BYTES, WRITE_BYTES};
+use limits::{MESSAGE_BYTES_A_TURN, READ_BYTES, WRITE_BYTES};
 use link::{Link, LinkId};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
@@ -129,8 +131,8 @@ pub struct Mesh {
     with_transfers: BTreeSet<LinkId>,
     descriptors: Descriptors,
     is_loading: bool,
-    has_callers: bool,
-    accepts_left: usize,
+    backlog: Backlog,
+    greetings_left: usize,
     next_tick: Instant,
     last_warning: Option<Instant>,
 
@@ -188,8 +190,8 @@ impl Mesh {
             with_transfers: BTreeSet::new(),
             descriptors: Descriptors::of_this_process(),
             is_loading: false,
-            has_callers: false,
-            accepts_left: limits::ACCEPT_BURST,
+            backlog: Backlog::Empty,
+            greetings_left: limits::GREETING_BURST,
             next_tick: Instant::now(),
             last_warning: None,
             scratch: vec![0; READ_BYTES],
@@ -216,7 +218,19 @@ impl Mesh {
 
     /// Takes the next committees of the schedule, and proves this node's keys again if they changed.
     pub fn extend_schedule(&mut self, committees: impl IntoIterator<Item = Committee>) {
+        let were_void = process::are_keys_void(self.credentials.newest().retired());
         committees.into_iter().for_each(|committee| self.credentials.push(committee));
+        let retired = self.credentials.newest().retired();
+        if !were_void && process::are_keys_void(retired) {
+            // These are known by a retired key alone. They come back under other names.
+            let unvouched = self.links.iter().filter(|(_, link)| {
+                let named = link.session.as_ref().filter(|it| it.greeting.is_some());
+                named.is_some_and(|it| it.identity.validator_without(retired).is_none())
+            });
+            for id in Vec::from_iter(unvouched.map(|(id, _)| *id)) {
+                self.remove(id, Fault::Replaced);
+            }
+        }
         self.use_new_credentials();
     }
 
@@ -260,7 +274,8 @@ impl Mesh {
     /// Flushes, waits at most `patience` for anything to happen, and gives each socket one turn.
     pub fn poll(&mut self, patience: Duration, news: &mut Vec<News>) -> io::Result<()> {
         self.flush();
-        let is_idle = self.to_read.len() + self.to_prove.len() + self.news.len() == 0;
+        let is_idle =
+            self.to_read.len() + self.to_prove.len() + self.news.len() == 0 && !self.can_accept();
         let now = Instant::now();
         let to_tick = self.next_tick.saturating_duration_since(now);
         let to_turn = if self.to_vote.len() + self.to_write.len() == 0 {
@@ -289,7 +304,7 @@ impl Mesh {
         for event in &self.events {
             let Token(id) = event.token();
             if event.token() == LISTENER {
-                self.has_callers = true;
+                self.backlog = Backlog::Waiting;
             } else if id >= FIRST_TARGET {
                 connected.extend(self.dialer.connected(id).map(|socket| (socket, id)));
             } else if let Some(link) = self.links.get_mut(&id) {
@@ -309,14 +324,15 @@ impl Mesh {
     }
 
     fn read(&mut self) {
-        let (mut handshake_steps, mut message_bytes) = (0, 0);
+        let (mut handshakes, mut message_bytes) = (Vec::new(), 0);
         for id in mem::take(&mut self.to_read) {
             let Some(link) = self.links.get(&id) else { continue };
-            let is_handshake = link.peer().is_none();
-            handshake_steps += usize::from(is_handshake);
-            if (is_handshake && handshake_steps > COSTLY_STEPS_A_TURN)
-                || (message_bytes >= MESSAGE_BYTES_A_TURN
-                    && link.channel.deframer.unfinished_bytes() > READ_BYTES)
+            if link.peer().is_none() {
+                handshakes.push(id);
+                continue;
+            }
+            if message_bytes >= MESSAGE_BYTES_A_TURN
+                && link.channel.deframer.unfinished_bytes() > READ_BYTES
             {
                 self.to_read.insert(id);
                 continue;
@@ -327,6 +343,7 @@ impl Mesh {
                 message_bytes += if let News::Message(.., bytes) = news { *bytes } else { 0 };
             }
         }
+        self.read_handshakes(handshakes);
     }
 
     /// Does something to a link, and then closes it or notes the I/O that it has become ready for.

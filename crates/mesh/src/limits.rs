@@ -58,12 +58,12 @@ pub const RECENT_COMMITTEES: usize = 16;
 pub const MAX_GUESTS_A_HOST: usize = 16;
 /// A validator's processes that may be linked at once: twins, and earlier runs whose links still seem alive.
 pub const MAX_INSTANCES: usize = 3;
-/// A flood of connections can use these up, but not the links that this node dials.
-/// Each is greeted with a signature of `suite`, and those may take half of one thread's time.
-pub fn accepts_a_tick(suite: Suite) -> usize {
+/// How many callers are answered. Each is greeted with a signature of `suite`, and those may take half
+/// of one thread's time. The hosts that wait have equal shares.
+pub fn greetings_a_tick(suite: Suite) -> usize {
     ((TICK / 2).div_duration_f64(suite.signing_time()) as usize).clamp(1, 20)
 }
-pub const ACCEPT_BURST: usize = 512;
+pub const GREETING_BURST: usize = 512;
 /// Handshakes and proofs are costly, so votes are handled between every few.
 pub const COSTLY_STEPS_A_TURN: usize = 4;
 

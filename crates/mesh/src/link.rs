@@ -43,6 +43,8 @@ pub struct Link {
     pub age_ticks: u32,
     /// Whether it carries what is sent to its peer.
     pub is_routed: bool,
+    /// Whether it is a call of which nothing has been read, since that takes one of the rationed greetings.
+    pub awaits_greeting: bool,
     /// When the first flight of the handshake left, which gives the first round trip.
     pub first_write: Option<Instant>,
     /// What came with the end of the handshake, while this node's hello waits for its signature.
@@ -107,6 +109,7 @@ impl Link {
             ration: Ration::default(),
             age_ticks: 0,
             is_routed: false,
+            awaits_greeting: side == Side::Acceptor,
             first_write: None,
             held: None,
             session: None,

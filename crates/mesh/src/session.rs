@@ -11,11 +11,11 @@ use super::dialer::TargetId;
 use super::fault::Fault;
 use super::frame::{Hello, Incoming, Signal};
 use super::heights::HeightNews;
-use super::identity::{End, Identity, Proof, Side};
+use super::identity::{End, Identity, Proof};
 use super::limits::MESSAGE_COST_BYTES;
 use super::link::{Greeting, Link, LinkId, Session};
 use super::loading::Loaders;
-use super::process::Instance;
+use super::process::{self, Instance};
 use super::pulse::Pulse;
 use super::routes::guest_number;
 use super::signing::Purpose;
@@ -24,10 +24,6 @@ use super::{Mesh, News, tls};
 impl Mesh {
     pub(super) fn receive(&mut self, id: LinkId) -> Result<(), Fault> {
         let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
-        // A call that waited while this node loaded may have been given up, and is costly to answer.
-        if link.side == Side::Acceptor && link.first_write.is_none() && link.channel.has_hung_up() {
-            return Err(Fault::Closed);
-        }
         let mut incoming = mem::take(&mut self.incoming);
         let read = link.channel.read(&mut self.scratch, &mut incoming);
         let bytes = *read.as_ref().unwrap_or(&0);
@@ -190,17 +186,19 @@ impl Mesh {
         }
         let session = self.link(id)?.session.as_ref().ok_or(Fault::OutOfTurn)?;
         let far_end = session.own_end.opposite();
-        let lattice = Some(hello.process.verify(&network, far_end)?);
-        let (instance, mut identity) =
-            (Instance { lattice, ..session.instance }, Identity::default());
+        let (tls, fingerprint) = (session.instance.tls, hello.process.verify(&network, far_end)?);
+        let mut identity = Identity::default();
         if let Some(proof) = hello.proof {
             identity.try_as_new_seat(&proof, &self.credentials, far_end)?;
             identity.keep(proof);
             identity.try_proof(&self.credentials, far_end)?;
-            let sessions = self.links.values().flat_map(|link| &link.session);
-            for same_process in sessions.filter(|session| session.instance == instance) {
-                identity.inherit(&same_process.identity);
-            }
+        }
+        let (host, retired) = (self.link(id)?.remote.ip(), self.credentials.newest().retired());
+        let name = process::name_of(fingerprint, &identity, host, retired);
+        let instance = Instance { tls, lattice: Some(name) };
+        let sessions = self.links.values().flat_map(|link| &link.session);
+        for same_process in sessions.filter(|session| session.instance == instance) {
+            identity.inherit(&same_process.identity);
         }
         let known_as = guest_number(&self.links, instance);
         let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;

@@ -7,9 +7,10 @@ use keyturn_api::Absence;
 use keyturn_crypto::Suite;
 use keyturn_protocol::Peer;
 
+use super::accepting::Backlog;
 use super::fault::Fault;
 use super::frame::Signal;
-use super::limits::{ACCEPT_BURST, Allowance, GUESTS_HELD_BYTES, TICK, accepts_a_tick};
+use super::limits::{Allowance, GREETING_BURST, GUESTS_HELD_BYTES, TICK, greetings_a_tick};
 use super::link::LinkId;
 use super::{Mesh, News};
 
@@ -17,7 +18,10 @@ impl Mesh {
     pub(super) fn tick(&mut self) {
         self.next_tick = Instant::now() + TICK;
         let suite = self.credentials.committees.front().map_or(Suite::CLASSICAL, |it| it.suite);
-        self.accepts_left = (self.accepts_left + accepts_a_tick(suite)).min(ACCEPT_BURST);
+        self.greetings_left = (self.greetings_left + greetings_a_tick(suite)).min(GREETING_BURST);
+        if self.backlog == Backlog::Stuck {
+            self.backlog = Backlog::Waiting;
+        }
         if self.must_reroute {
             self.reroute();
         }

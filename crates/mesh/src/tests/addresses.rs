@@ -46,7 +46,7 @@ fn an_address_that_comes_to_stand_for_another_peer_is_dialled_again() {
     }
     mem::swap(&mut old.mesh.listener, &mut new.mesh.listener);
     run_until(&mut nodes, |nodes| {
-        nodes[1].mesh.has_callers = true;
+        nodes[1].mesh.backlog = Backlog::Waiting;
         nodes[2].peers == [validator(1), validator(2)].into()
     });
     assert_eq!(nodes[2].unlinks, 0);

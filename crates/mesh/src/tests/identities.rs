@@ -1,5 +1,5 @@
 use keyturn_chain::control::Terms;
-use keyturn_chain::{Height, Roster};
+use keyturn_chain::{Height, Lineage, Roster};
 
 use super::identity::{End, Identity, Side};
 use super::limits::GRACE_TICKS;
@@ -144,6 +144,41 @@ fn a_forger_of_a_tls_key_does_not_keep_its_process_from_being_dialled() {
     nodes[1].mesh.dialer.set_addresses([].into());
     nodes[0].mesh.disconnect(validator(1), "the test cuts the link");
     run_until(&mut nodes, |nodes| nodes[0].unlinks > 0 && nodes[0].peers.contains(&validator(1)));
+}
+
+#[test]
+fn a_forger_of_retired_lattice_keys_does_not_keep_a_process_from_being_dialled() {
+    let lineage = Lineage { retired: [Scheme::ML_DSA_65].into(), ..Lineage::default() };
+    let terms = Terms { blocks: genesis("test").first_block_settings(), late_keys_until: None };
+    let hash_based = |number| committee(number, Suite::HASH_BASED);
+    let retired = Committee::after(
+        keyturn_crypto::ProtocolVersion::V5,
+        Roster::clone(&hash_based(2)),
+        terms,
+        lineage,
+    );
+    for comes_first in [false, true] {
+        let mut nodes = unlinked_mesh(&[0, 1]);
+        for (id, node) in (0..).zip(&mut nodes) {
+            node.mesh.set_keyring(Keyring(signer(id, Suite::HASH_BASED).secrets().to_vec()));
+            node.mesh.extend_schedule([hash_based(1)]);
+            node.mesh.extend_schedule((!comes_first).then(|| retired.clone()));
+        }
+        run_until(&mut nodes, |nodes| {
+            nodes.iter().all(|it| (routed(it), it.mesh.links.len()) == (1, 1))
+        });
+        let mut forger = TestNode::dialing(None, &[nodes[0].address]);
+        forger.mesh.tls = nodes[1].mesh.tls.clone();
+        forger.mesh.process_key = nodes[1].mesh.process_key.clone();
+        nodes.push(forger);
+        run_until(&mut nodes, |nodes| nodes[0].peers.len() == 2);
+        for node in &mut nodes[..2] {
+            node.mesh.extend_schedule(comes_first.then(|| retired.clone()));
+        }
+        nodes[1].mesh.dialer.set_addresses([].into());
+        nodes[0].mesh.disconnect(validator(1), "the test cuts the link");
+        run_until(&mut nodes, |nodes| nodes[0].mesh.routes.contains_key(&validator(1)));
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod addresses;
 mod decoding;
 mod delivery;
+mod floods;
 mod identities;
 mod loading;
 mod strangers;
