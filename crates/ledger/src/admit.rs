@@ -6,6 +6,7 @@ use keyturn_chain::{Floor, Height, Order, Transfer};
 
 use crate::gate::Gated;
 use crate::lookup::Used;
+use crate::rules::{Filled, Rules};
 use crate::verify::{Verdict, Verifier};
 use crate::{Answer, Place, Query, Refusal, State};
 
@@ -96,12 +97,29 @@ impl State {
         let transfers = Vec::from_iter(transfers);
         let mut gated = self.gate(&transfers);
         for (transfer, gated) in transfers.iter().zip(&mut gated) {
-            if let Some(outcome) = self.outlived_hold(&transfer.order, gated) {
-                gated.sender = Err(Admissibility::Refused(Refusal::OutlivesHold { outcome }));
+            let outlives = |outcome| Refusal::OutlivesHold { outcome };
+            let refusal = self.outlived_hold(&transfer.order, gated).map(outlives);
+            if let Some(refusal) = refusal.or_else(|| self.lack_of_room(&transfer.order, gated)) {
+                gated.sender = Err(Admissibility::Refused(refusal));
             }
         }
         let (query, used) = (self.open_query(transfers, None), Used::default());
         Admitting { verifier: self.verifier.clone(), gated, cores: 1, query, used }
+    }
+
+    /// Why an empty block would drop an atomic `bulk`, or could take it past the limits on the log.
+    fn lack_of_room(&self, bulk: &Order, gated: &Gated) -> Option<Refusal> {
+        let sender = gated.sender.as_ref().ok().filter(|_| bulk.is_atomic())?;
+        let (rules, members) = (Rules::of(self), bulk.member_count());
+        let is_counted = bulk.details.created.is_none();
+        let fits = |room| rules.has_room(Filled::default(), members, is_counted.then_some(room));
+        if !is_counted && bulk.names().any(|(_, created)| created.is_none()) {
+            Some(Refusal::DatedBeforeLasting)
+        } else if !fits(u32::MAX) {
+            Some(Refusal::NoBlockHasRoom { members })
+        } else {
+            (!fits(sender.log_room)).then_some(Refusal::LastingLimit)
+        }
     }
 
     /// The height of the oldest outcome whose hold alone drops a member of `bulk`, and ends before the

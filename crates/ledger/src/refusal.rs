@@ -71,6 +71,17 @@ pub enum Refusal {
          outlive the hold on its reference: sign the others again without it"
     )]
     OutlivesHold { outcome: Height },
+    /// Only admission refuses this. A block would take it past the limits on the log.
+    #[error(
+        "the atomic bulk begins with a member that has a creation time, and a later one has none: give \
+         each a time, or put one without a time first"
+    )]
+    DatedBeforeLasting,
+    /// Only admission refuses this. Every block would drop it.
+    #[error(
+        "no block has room for an atomic bulk of {members} members under the network's limits: split it"
+    )]
+    NoBlockHasRoom { members: usize },
     #[error("the transfer is not signed by the sender's keys: {0}")]
     Signature(SignatureError),
 }

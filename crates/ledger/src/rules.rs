@@ -70,6 +70,14 @@ pub(crate) fn converted_stretches(version: ProtocolVersion) -> usize {
     }
 }
 
+/// What a block has taken so far.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Filled {
+    pub outcomes: usize,
+    /// Entries of the log.
+    pub logged: usize,
+}
+
 /// The rules of the open height.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Rules<'a> {
@@ -133,6 +141,14 @@ impl<'a> Rules<'a> {
     #[inline]
     pub fn log_room(&self, account: &Standing) -> u32 {
         self.max_logged_by_account.saturating_sub(account.logged_in(self.epoch))
+    }
+
+    /// Whether a block has room for `count` members that it must take together. `log_room` is what their
+    /// sender has left, if the first of them is lasting. All then count toward the log, and otherwise none.
+    #[inline]
+    pub fn has_room(&self, filled: Filled, count: usize, log_room: Option<u32>) -> bool {
+        let fits_the_log = |room| filled.logged + count <= self.max_logged && count as u32 <= room;
+        filled.outcomes + count <= self.max_outcomes && log_room.is_none_or(fits_the_log)
     }
 
     /// Checks the member at `index` of `order`, whose reference is free, against the standing of its `sender`.

@@ -11,7 +11,7 @@ use super::touched::Touched;
 use crate::State;
 use crate::accounts::Accounts;
 use crate::holds::Pending;
-use crate::rules::Rules;
+use crate::rules::{Filled, Rules};
 
 /// A member with its outcome.
 pub struct Decided<'a> {
@@ -97,13 +97,11 @@ impl<'a> Settlement<'a> {
             Action::Claim { .. } => !self.claimed.contains(&sender),
             _ => true,
         };
-        let fits_the_log = cleared.log_room.is_none_or(|room| {
-            self.undated + members.len() <= self.rules.max_logged
-                && self.touched.tally(sender).undated + members.len() as u32 <= room
-        });
-        is_within_its_kind
-            && fits_the_log
-            && self.decided.len() + members.len() <= self.rules.max_outcomes
+        // A body does not show where a bulk ends, so only its voters could hold it to the log's limits.
+        let log_room = cleared.log_room.filter(|_| !self.form.is_listed());
+        let log_room = log_room.map(|room| room.saturating_sub(self.touched.tally(sender).undated));
+        let filled = Filled { outcomes: self.decided.len(), logged: self.undated };
+        is_within_its_kind && self.rules.has_room(filled, members.len(), log_room)
     }
 
     #[inline]

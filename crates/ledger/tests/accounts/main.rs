@@ -12,6 +12,7 @@ mod genesis;
 mod holds;
 mod joint;
 mod lasting;
+mod log_room;
 mod long_orders;
 mod lookups;
 mod model;

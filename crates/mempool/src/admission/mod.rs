@@ -282,7 +282,9 @@ fn is_opening(transfer: &Transfer) -> bool {
 
 fn explain(refusal: &Refusal) -> ApiError {
     let code = match refusal {
-        Refusal::TooLarge(_) | Refusal::TooManyPayments(_) => ErrorCode::TooLarge,
+        Refusal::TooLarge(_) | Refusal::TooManyPayments(_) | Refusal::NoBlockHasRoom { .. } => {
+            ErrorCode::TooLarge
+        }
         Refusal::NeedsVersion3 => ErrorCode::NeedsVersion3,
         Refusal::NeedsVersion4 => ErrorCode::NeedsVersion4,
         Refusal::NeedsVersion5 => ErrorCode::NeedsVersion5,
@@ -294,7 +296,9 @@ fn explain(refusal: &Refusal) -> ApiError {
         Refusal::OutOfTurn => ErrorCode::OutOfTurn,
         Refusal::Suspended => ErrorCode::Suspended,
         Refusal::BrokenBulk => ErrorCode::BrokenBulk,
-        Refusal::RepeatsItself | Refusal::MemoOnAnEnd => ErrorCode::Malformed,
+        Refusal::RepeatsItself | Refusal::MemoOnAnEnd | Refusal::DatedBeforeLasting => {
+            ErrorCode::Malformed
+        }
         Refusal::Frozen => ErrorCode::Frozen,
         Refusal::NotGranted => ErrorCode::NotGranted,
         Refusal::OutlivesHold { .. } => ErrorCode::Stale,

@@ -4,6 +4,8 @@
 mod archive_by_hash;
 mod format_1;
 mod home;
+#[cfg(feature = "protocol-2")]
+mod overfull_log;
 mod release_0_2;
 #[cfg(feature = "protocol-2")]
 mod release_0_3;

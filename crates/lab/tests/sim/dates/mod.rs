@@ -123,14 +123,14 @@ fn clocks_that_all_differ_cost_no_round_and_hold_no_payment() {
 }
 
 #[test]
-fn time_catches_up_with_a_late_launch_before_any_payment() {
+fn time_catches_up_with_a_late_launch_before_any_payment_and_faster_than_the_pace() {
     let mut network = with_clocks(4, &[-DAY_MS]);
     network.launch_late(DAY);
     network.set_load(50);
     network.start(0..4);
-    // A day takes 720 blocks to make up.
-    network.run_for(seconds(300));
     assert!(pay(&mut network, 1) < seconds(60));
+    let at_the_pace = Duration::from_millis(500) * network.height().0 as u32;
+    assert!(network.now() < at_the_pace / 2, "{:?}", network.now());
 }
 
 #[test]
@@ -171,6 +171,15 @@ fn validators_that_hear_no_clocks_hold_payments_by_their_own() {
     network.launch_late(DAY / 4);
     network.start(0..3);
     assert!(pay(&mut network, 2) < seconds(60));
+}
+
+#[test]
+fn a_fast_clock_that_hears_no_other_holds_its_nodes_payments_for_a_few_blocks() {
+    let mut network = with_clocks(4, &[DAY_MS]);
+    keep_clocks_from(&mut network, 0..1);
+    network.start(0..4);
+    assert!(pay(&mut network, 0) < seconds(5));
+    assert!(network.height() < Height(20));
 }
 
 #[test]
@@ -301,13 +310,24 @@ fn clocks_that_jump_together_bring_no_height_forward_and_hold_payments_only_unti
 }
 
 #[test]
-#[should_panic(expected = "the halt holds payments")]
-fn known_limit_payments_settle_at_once_after_a_halt_before_version_5() {
+fn payments_settle_at_once_after_a_halt_before_version_5() {
     let mut network = steady(1, 4);
     halt(&mut network, seconds(3600));
     let back = network.now();
     pay(&mut network, 0);
     assert!(network.now() < back + seconds(5), "the halt holds payments");
+}
+
+#[test]
+fn a_payment_has_the_right_date_after_a_halt_if_blocks_take_over_ten_seconds() {
+    let mut network = steady(1, 4);
+    halt(&mut network, seconds(3600));
+    let slow = Rule::new(ALL, ALL, Effect::Lag(seconds(11)));
+    network.impose(slow.of_kinds([Kind::Commit, Kind::Certificate, Kind::Sync]));
+    for _ in 0..12 {
+        network.run_until(network.height().next());
+    }
+    pay(&mut network, 0);
 }
 
 #[test]
@@ -345,6 +365,16 @@ fn one_heavy_validators_fast_clock_holds_no_payment() {
     network.start(0..4);
     pay(&mut network, 0);
     assert!(network.height() < Height(10));
+}
+
+/// Every node sees the same clocks as in the story above.
+#[test]
+#[should_panic(expected = "the payment is dated early")]
+fn known_limit_one_heavy_validators_right_clock_dates_payments_against_all_others() {
+    let mut network = with_one_heavy(0..3, -DAY_MS);
+    network.launch_late(DAY);
+    network.start(0..4);
+    assert!(pay(&mut network, 0) < seconds(90), "the payment is dated early");
 }
 
 #[test]
