@@ -1,11 +1,19 @@
 //! Nodes' lists of an account's own orders, which its sent record proves from protocol version 4.
 
+use std::time::Duration;
+
+use futures_util::{FutureExt, TryFutureExt};
 use keyturn_api::{Encoded, ErrorCode, OwnOrder};
 use keyturn_chain::{Account, AccountId, Height};
 use keyturn_crypto::Hash;
+use tokio::sync::Notify;
+use tokio::time::sleep;
 
 use super::{Point, Record, Sent};
 use crate::{Light, Node, Notice, Result};
+
+/// How long the other nodes get to give a hint, once one has failed to.
+const HINT_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Point {
     /// Where those of `orders` lead that come after it.
@@ -23,7 +31,7 @@ impl Light {
     /// Whether the proved `account` has sent an order after `point`. Another hash alone does not show
     /// that, since the state may be from before `point`.
     pub async fn has_sent_after(&self, account: &Account, point: Point) -> Result<bool> {
-        if let Some(orders) = self.listed_orders(account, &[point]).await {
+        if let Some(orders) = self.listed_orders(account, &[point], &Notify::new()).await {
             return Ok(!orders.is_empty());
         }
         let (from, last) = (point.height.next(), account.sent().height);
@@ -39,10 +47,12 @@ impl Light {
 
     /// The orders that lead to the proved `account` from one of `points`, which share a height, if a
     /// node has them on its disk. The hash does not cover their heights, so they come with none.
+    /// It signals `lack` when a node fails to give them.
     pub(super) async fn listed_orders(
         &self,
         account: &Account,
         points: &[Point],
+        lack: &Notify,
     ) -> Option<Vec<Sent>> {
         let lead = |orders: &[Sent]| points.iter().any(|point| point.leads_to(account, orders));
         if lead(&[]) {
@@ -55,9 +65,24 @@ impl Light {
             lead(&orders).then_some(orders).ok_or_else(lacks)
         };
         // After any failure, the statement gives the same answer or names the cause.
-        let mut orders = self.read_known(read).await.ok()?;
+        let mut orders =
+            self.read_known(|node| read(node).inspect_err(|_| lack.notify_one())).await.ok()?;
         orders.iter_mut().for_each(|sent| sent.record.height = Height::GENESIS);
         Some(orders)
+    }
+
+    /// What `judge` makes of the orders that some node says it has not pruned.
+    pub(super) async fn with_unpruned_orders<T, F: Future<Output = Option<T>>>(
+        &self,
+        account: &Account,
+        judge: impl Fn(Vec<Sent>) -> F,
+    ) -> Option<T> {
+        let read = async |node: Node| {
+            let from = node.status().await?.earliest.bodies;
+            let judged = judge(self.said_orders(&node, account, from).await?).await;
+            judged.ok_or_else(|| node.lacks(ErrorCode::Pruned, "its orders do not suffice"))
+        };
+        self.pool().ask(read).await.ok()
     }
 
     async fn said_orders(&self, node: &Node, account: &Account, from: Height) -> Result<Vec<Sent>> {
@@ -90,7 +115,13 @@ impl Light {
 
     /// The last height before protocol version 4, by a node's word.
     pub(super) async fn said_end_of_version_3(&self, id: AccountId, tip: Height) -> Option<Height> {
-        let page = self.read_known(async |node| node.sent(id, tip, tip).await).await.ok()?;
+        let lack = Notify::new();
+        let read =
+            async |node: Node| node.sent(id, tip, tip).await.inspect_err(|_| lack.notify_one());
+        let page = tokio::select! {
+            page = self.read_known(read) => page.ok()?,
+            () = lack.notified().then(|()| sleep(HINT_PATIENCE)) => return None,
+        };
         Some(page.activation.min(tip).back(1))
     }
 }

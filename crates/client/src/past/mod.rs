@@ -4,9 +4,10 @@
 mod dormant;
 mod earlier;
 mod heights;
+pub(crate) mod kept;
 mod lists;
 mod offline;
-pub(crate) mod old_record;
+mod old_record;
 mod reading;
 mod run;
 mod used;
@@ -36,7 +37,7 @@ pub struct Search {
     /// Where a look-up starts, or the search for transfers that are signed already, if no node has
     /// the earlier blocks. Whatever signs searches from genesis.
     pub since: Height,
-    /// The sender's wallet, for its [`EarlierOrders`] and what earlier releases have recorded there.
+    /// The sender's wallet, for its [`EarlierOrders`] and its record of them.
     /// Without it, this machine keeps that list.
     pub wallet: Option<PathBuf>,
     /// What a long order follows. A search from `since` then needs no block from before that.
@@ -79,7 +80,7 @@ pub struct Point {
 }
 
 /// An account's hashes after the block at `height`. The default is the time before its opening.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Mark {
     pub height: Height,
     pub entries_hash: Hash,

@@ -8,18 +8,9 @@ use borsh::BorshDeserialize;
 use keyturn_chain::{AccountId, Format, Height, Reference};
 use keyturn_crypto::Hash;
 
+use super::kept::Kept;
 use super::run::{Item, Run, RunName};
 use super::{Mark, Point, Sent};
-
-/// The directory `sent`.
-#[derive(Default)]
-pub(super) struct OldRecord {
-    pub mark: Mark,
-    /// All up to the mark. Some may be there twice.
-    pub orders: Vec<Sent>,
-    /// Some later ones, each with its position in its block.
-    pub receipts: Vec<(Sent, u32)>,
-}
 
 #[derive(BorshDeserialize)]
 struct Manifest {
@@ -45,41 +36,37 @@ impl Item for Sent {
     }
 }
 
-impl OldRecord {
-    /// A record that is missing, of another account, or was begun above genesis has no orders.
-    pub fn read(top: &Path, network: Hash, account: AccountId) -> io::Result<Self> {
-        // The first network that a wallet paid on has `top` itself.
-        let own = top.join(network.to_string());
-        let dir = if own.exists() { &own } else { top };
-        let Recent { point, receipts } = read_summed(&dir.join("recent"))?.unwrap_or_default();
-        let is_whole = |it: &Manifest| {
-            (it.network, it.account) == (network, account) && it.from <= Height::GENESIS.next()
-        };
-        let Some(manifest) = read_summed(&dir.join("manifest"))?.filter(is_whole) else {
-            return Ok(Self { receipts, ..Self::default() });
-        };
-        let (Manifest { through: height, entries_hash, runs, .. }, mut orders) =
-            (manifest, Vec::new());
-        for name in runs {
-            let run = Run::open(dir.join(format!("{:016x}.run", name.id)), name)?;
-            run.items().try_for_each(|sent| sent.map(|sent| orders.push(sent)))?;
-        }
-        let sent_hash = (Height::GENESIS < point.height && point.height <= height).then(|| {
-            let between = receipts.iter().map(|it| it.0).filter(|it| it.record.height <= height);
-            point.hash_after(between)
-        });
-        Ok(Self { mark: Mark { height, entries_hash, sent_hash }, orders, receipts })
+/// A record that is missing, of another account, or was begun above genesis has no orders.
+pub(super) fn read(top: &Path, network: Hash, account: AccountId) -> io::Result<Kept> {
+    // The first network that a wallet paid on has `top` itself.
+    let own = top.join(network.to_string());
+    let dir = if own.exists() { &own } else { top };
+    let Recent { point, receipts } = read_summed(&dir.join("recent"))?.unwrap_or_default();
+    let is_whole = |it: &Manifest| {
+        (it.network, it.account) == (network, account) && it.from <= Height::GENESIS.next()
+    };
+    let Some(manifest) = read_summed(&dir.join("manifest"))?.filter(is_whole) else {
+        return Ok(Kept { receipts, ..Kept::default() });
+    };
+    let (Manifest { through: height, entries_hash, runs, .. }, mut orders) = (manifest, Vec::new());
+    for name in runs {
+        let run = Run::open(dir.join(format!("{:016x}.run", name.id)), name)?;
+        run.items().try_for_each(|sent| sent.map(|sent| orders.push(sent)))?;
     }
-}
-
-/// The hashes that a long order with `last_valid` may have followed. Its id shows which it was.
-pub(crate) fn afters(top: &Path, last_valid: Height) -> impl Iterator<Item = Hash> + use<> {
-    let entries = fs::read_dir(top.join("afters").join(last_valid.to_string()));
-    entries.into_iter().flatten().flatten().filter_map(|it| it.file_name().to_str()?.parse().ok())
+    let sent_hash = (Height::GENESIS < point.height && point.height <= height).then(|| {
+        let between = receipts.iter().map(|it| it.0).filter(|it| it.record.height <= height);
+        point.hash_after(between)
+    });
+    Ok(Kept {
+        mark: Mark { height, entries_hash, sent_hash },
+        orders,
+        receipts,
+        unanswered: Vec::new(),
+    })
 }
 
 /// `None` if the file is missing or damaged.
-fn read_summed<T: BorshDeserialize>(path: &Path) -> io::Result<Option<T>> {
+pub(super) fn read_summed<T: BorshDeserialize>(path: &Path) -> io::Result<Option<T>> {
     let bytes = match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         read => read?,
@@ -106,7 +93,7 @@ mod tests {
     #[test]
     fn the_record_that_release_0_2_wrote_is_read_whole() {
         let (dir, network, account) = golden("release-0.2");
-        let record = OldRecord::read(&dir, network, account).unwrap();
+        let record = super::read(&dir, network, account).unwrap();
         let heights = ["BULK-1", "BULK-5", "short", "python", "never sent"].map(|name| {
             let reference = name.parse::<ReferenceText>().unwrap().reference();
             let uses = record.orders.iter().filter(|it| it.reference == reference);
@@ -114,7 +101,7 @@ mod tests {
         });
         assert_eq!(heights, [&[21][..], &[21], &[81], &[82], &[]]);
         assert_eq!(record.mark.height, Height(82));
-        assert!(OldRecord::read(&dir, network, AccountId([1; 32])).unwrap().orders.is_empty());
+        assert!(super::read(&dir, network, AccountId([1; 32])).unwrap().orders.is_empty());
     }
 
     #[test]
@@ -126,7 +113,7 @@ mod tests {
             fs::write(&path, &bytes).map(|()| (path, bytes)).unwrap()
         };
         let files = Vec::from_iter(fs::read_dir(golden).unwrap().map(copy));
-        let read = || OldRecord::read(dir.path(), network, account);
+        let read = || super::read(dir.path(), network, account);
         let whole = read().unwrap();
         assert!(!whole.orders.is_empty() && !whole.receipts.is_empty());
         for (path, bytes) in files {
@@ -135,7 +122,7 @@ mod tests {
                 flipped[place] ^= 1;
                 for damaged in [&flipped, &bytes[..place]] {
                     fs::write(&path, damaged).unwrap();
-                    let OldRecord { mark, orders, .. } = read().unwrap_or_default();
+                    let Kept { mark, orders, .. } = read().unwrap_or_default();
                     assert!(mark == Mark::default() || orders == whole.orders, "{path:?} {place}");
                 }
             }

@@ -1,17 +1,23 @@
-//! Reads an account's orders from nodes, and proves that none is missing. An old record stands in
-//! only for what nodes have pruned.
+//! Reads an account's orders from its record and from nodes, and proves that none is missing.
 
-use std::path::{Path, PathBuf};
+use std::cmp::Reverse;
+use std::collections::HashSet;
+use std::path::Path;
+use std::pin::pin;
 
+use futures_util::FutureExt;
+use futures_util::future::{Either, select};
 use itertools::Itertools;
 use keyturn_chain::{Account, AccountId, Height};
 use keyturn_crypto::{Hash, Rule};
+use tokio::sync::Notify;
 
-use super::old_record::OldRecord;
+use super::kept::{Kept, Unanswered, guess_path};
 use super::{Extent, Mark, Point, Sent, Wanted};
+use crate::light::off_thread;
 use crate::{Light, Result};
 
-/// After how many of an old record's newest receipts a node's list may go on.
+/// After how many of a record's newest receipts a node's list may go on.
 const MAX_JOINS: usize = 4;
 
 /// One reading of the orders of `sender`, which gives those that are `wanted`.
@@ -36,7 +42,11 @@ impl Light {
         let (account, height) = self.proof_for(sender, to).await?.unzip();
         let reading = Reading { light: self, sender, wanted, account, to: height.unwrap_or(to) };
         match extent {
-            Extent::Whole(wallet) => reading.whole(wallet).await,
+            Extent::Whole(wallet) => {
+                let wanted = &Wanted::ALL;
+                let all = Reading { wanted, account: reading.account.clone(), ..reading };
+                Box::pin(all.whole(wallet)).await.map(|orders| reading.keep(orders))
+            }
             Extent::Since(since, after) => reading.since(since, after).await,
         }
     }
@@ -61,57 +71,116 @@ impl Light {
             Err(_) => Ok(None),
         }
     }
-
-    /// Where earlier releases kept the orders of `sender`: in its `wallet`, and on this machine.
-    pub(crate) fn old_record_dirs(&self, sender: AccountId, wallet: Option<&Path>) -> Vec<PathBuf> {
-        let on_machine = self.state_dir("sent").map(|dir| dir.join(sender.to_string()));
-        let dirs = wallet.map(|wallet| wallet.join("sent")).into_iter().chain(on_machine);
-        dirs.filter(|dir| dir.exists()).collect()
-    }
-
-    fn old_records(&self, sender: AccountId, wallet: Option<&Path>) -> Vec<OldRecord> {
-        let read = |dir: PathBuf| {
-            let record = OldRecord::read(&dir, self.network(), sender);
-            record.inspect_err(|error| self.warn_of_record(&dir, error)).ok()
-        };
-        self.old_record_dirs(sender, wallet).into_iter().filter_map(read).collect()
-    }
 }
 
 impl Reading<'_> {
+    /// All orders. It goes on from the newest record that is of this history, and then keeps the result.
     async fn whole(&self, wallet: Option<&Path>) -> Result<Vec<Sent>> {
-        let pruned = match self.after(Mark::default(), &[]).await {
-            Err(error) if error.is_pruned() => error,
-            read => return read.map(|orders| orders.expect("every history starts at the opening")),
-        };
-        let records = self.light.old_records(self.sender, wallet);
+        let (light, sender, path) = (self.light.clone(), self.sender, wallet.map(Path::to_owned));
+        let mut records = off_thread(move || light.records(sender, path.as_deref())).await;
         let receipts = records.iter().flat_map(|record| record.receipts.iter().copied());
         let receipts = receipts.sorted_by_key(|(sent, position)| (sent.record.height, *position));
         let receipts = receipts.map(|(sent, _)| sent).dedup().collect_vec();
-        for OldRecord { mark, orders, .. } in records {
-            match self.after(mark, &receipts).await {
-                Ok(Some(later)) => return Ok([self.keep(orders), later].concat()),
-                Err(error) if !error.is_pruned() => return Err(error),
-                _ => {}
+        let unanswered = records.iter_mut().flat_map(|it| it.unanswered.drain(..)).collect_vec();
+        records.push(Kept::default());
+        records.sort_by_key(|record| Reverse(record.mark.height));
+        records.dedup_by_key(|record| record.mark);
+        let mut failure = None;
+        for Kept { mark, mut orders, .. } in records {
+            let read = match self.after(mark, &receipts).await {
+                Err(error) if error.is_pruned() => {
+                    failure = Some(error);
+                    self.guessed(mark, (&orders, &receipts), &unanswered).await
+                }
+                read => read?,
+            };
+            let Some((later, end)) = read else { continue };
+            orders.extend(later);
+            if self.light.has_log() {
+                return Ok(orders);
             }
+            let (light, path) = (self.light.clone(), wallet.map(Path::to_owned));
+            let keep = move || {
+                light.keep_whole(sender, path.as_deref(), end, &orders);
+                orders
+            };
+            return Ok(off_thread(keep).await);
         }
-        Err(pruned)
+        Err(failure.expect("every history starts at the opening"))
+    }
+
+    /// As [`Self::after`], if the orders that nodes have pruned are among the `unanswered` ones.
+    async fn guessed(
+        &self,
+        mark: Mark,
+        (earlier, receipts): (&[Sent], &[Sent]),
+        unanswered: &[Unanswered],
+    ) -> Option<(Vec<Sent>, Mark)> {
+        let ids = |orders: &[Sent]| HashSet::from_iter(orders.iter().map(|sent| sent.record.id));
+        let (account, earlier, verified) = (self.account.as_ref()?, ids(earlier), ids(receipts));
+        let open = unanswered.iter().filter(|it| !it.is_among(&earlier)).cloned().collect_vec();
+        if open.is_empty() {
+            return None;
+        }
+        let guess = |mut said: Vec<Sent>| {
+            said.retain(|sent| !verified.contains(&sent.record.id));
+            let mut known = [receipts, &said].concat();
+            known.sort_by_key(|sent| sent.record.height);
+            let (open, proved) = (open.clone(), account.sent().hash);
+            off_thread(move || {
+                mark.points()
+                    .into_iter()
+                    .find_map(|it| guess_path(it, proved, known.clone(), &open))
+            })
+        };
+        let mut path = match guess(Vec::new()).await {
+            Some(path) => path,
+            None => self.light.with_unpruned_orders(account, guess).await?,
+        };
+        let unproved = path.iter_mut().filter(|sent| !verified.contains(&sent.record.id));
+        unproved.for_each(|sent| sent.record.height = Height::GENESIS);
+        Some((path, self.end()?))
+    }
+
+    /// The account's hashes at `to`, from protocol version 4.
+    fn end(&self) -> Option<Mark> {
+        let account = self.account.as_ref()?;
+        let (entries_hash, sent_hash) = (account.posting.entries_hash, Some(account.sent().hash));
+        Some(Mark { height: self.to, entries_hash, sent_hash })
     }
 
     async fn since(&self, since: Height, after: Option<Point>) -> Result<Vec<Sent>> {
-        if let Some(orders) = self.listed(after.as_slice(), &[]).await {
+        if let Some(orders) = self.listed(after.as_slice(), &[], &Notify::new()).await {
             return Ok(orders);
         }
         let stated = self.stated(since, self.last_height(), None).await?;
         Ok(stated.expect("any hash will do").0)
     }
 
-    /// Those above `mark`. `None` if that is of another history. `receipts` are some of them, in
-    /// order, whose blocks nodes may have pruned.
-    async fn after(&self, mut mark: Mark, receipts: &[Sent]) -> Result<Option<Vec<Sent>>> {
-        if let Some(orders) = self.listed(&mark.points(), receipts).await {
-            return Ok(Some(orders));
+    /// Those above `mark`, and the mark that they reach. `None` if `mark` is of another history.
+    /// `receipts` are some of them, in order, whose blocks nodes may have pruned.
+    async fn after(&self, mark: Mark, receipts: &[Sent]) -> Result<Option<(Vec<Sent>, Mark)>> {
+        let (points, lack) = (mark.points(), Notify::new());
+        let listed = self.listed(&points, receipts, &lack).map(|orders| orders.zip(self.end()));
+        // Once one node lacks the list, a silent node that may have it must not delay the statement.
+        let stated = lack.notified().then(|()| self.in_statement(mark, receipts));
+        match select(pin!(listed), pin!(stated)).await {
+            Either::Left((Some(found), _)) => Ok(Some(found)),
+            Either::Left((None, stated)) => {
+                lack.notify_one();
+                stated.await
+            }
+            Either::Right((Err(error), listed)) => listed.await.map(Some).ok_or(error),
+            Either::Right((stated, _)) => stated,
         }
+    }
+
+    /// As [`Self::after`], where no list goes on from `mark`.
+    async fn in_statement(
+        &self,
+        mut mark: Mark,
+        receipts: &[Sent],
+    ) -> Result<Option<(Vec<Sent>, Mark)>> {
         let mut early = Vec::new();
         // Only the statement has what came before version 4. The sent record goes on from its end.
         // A lie about that end only costs time, since the rest of the statement is then read too.
@@ -121,13 +190,21 @@ impl Reading<'_> {
         {
             let Some(stated) = self.stated_after(mark, end).await? else { return Ok(None) };
             (early, mark) = stated;
-            if let Some(later) = self.listed(&mark.points(), receipts).await {
-                return Ok(Some([early, later].concat()));
+            if let Some(later) = self.listed(&mark.points(), receipts, &Notify::new()).await {
+                return Ok(self.end().map(|end| ([early, later].concat(), end)));
             }
         }
         // At least one page is read, which shows that the mark is of this history.
-        let later = self.stated_after(mark, self.last_height().max(mark.height.next())).await?;
-        Ok(later.map(|(later, _)| [early, later].concat()))
+        let to = self.last_height().max(mark.height.next());
+        if to > self.to {
+            let (account, height) = self.light.account(self.sender).await?;
+            if height <= mark.height {
+                let is_own = account.posting.entries_hash == mark.entries_hash;
+                return Ok(is_own.then_some((early, mark)));
+            }
+        }
+        let Some((later, end)) = self.stated_after(mark, to).await? else { return Ok(None) };
+        Ok(Some(([early, later].concat(), self.end().filter(|_| to <= self.to).unwrap_or(end))))
     }
 
     /// Later entries are strangers'. With no order under version 4, any may be its own.
@@ -138,7 +215,12 @@ impl Reading<'_> {
 
     /// The orders that lead from one of `points` to the account's proved sent record, if `receipts`
     /// and a node's list have them.
-    async fn listed(&self, points: &[Point], receipts: &[Sent]) -> Option<Vec<Sent>> {
+    async fn listed(
+        &self,
+        points: &[Point],
+        receipts: &[Sent],
+        lack: &Notify,
+    ) -> Option<Vec<Sent>> {
         let (account, start) = (self.account.as_ref()?, points.first()?.height);
         let receipts = &receipts[receipts.partition_point(|it| it.record.height <= start)..];
         let ends = receipts.iter().rev().map(|it| it.record.height).dedup().take(MAX_JOINS);
@@ -147,7 +229,7 @@ impl Reading<'_> {
             let joined =
                 |point: &Point| Point { height, hash: point.hash_after(own.iter().copied()) };
             let points = points.iter().map(joined).collect_vec();
-            if let Some(later) = self.light.listed_orders(account, &points).await {
+            if let Some(later) = self.light.listed_orders(account, &points, lack).await {
                 return Some([self.keep(own.to_vec()), self.keep(later)].concat());
             }
         }

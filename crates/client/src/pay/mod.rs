@@ -253,6 +253,7 @@ impl Client {
                 let signed = payer.sign(light.network(), orders).await?;
                 let mut pending = Vec::new();
                 for transfer in signed {
+                    tally.keeper().into_iter().for_each(|it| it.note_sending(&transfer.order));
                     let bytes = flow.open(&transfer);
                     pending
                         .extend(self.submit_bulk(transfer, None).into_iter().map(|it| (it, bytes)));
@@ -302,7 +303,10 @@ enum Ending {
 impl Tally<'_> {
     /// What `ending` makes of the payment at `place`. `None` if it says only that the signature is
     /// of no use at present, which is the nodes' word.
-    fn paid(&self, place: usize, ending: Ending) -> Option<Paid> {
+    fn paid(&mut self, place: usize, ending: Ending) -> Option<Paid> {
+        if let Ending::Committed(receipt) | Ending::Rival { receipt, .. } = &ending {
+            self.keeper().into_iter().for_each(|it| it.note_receipt(receipt));
+        }
         match ending {
             Ending::Committed(receipt) => Some(self.own(place, Record::of(&receipt))),
             Ending::Rival { receipt, valid } => {

@@ -76,7 +76,8 @@ impl Client {
         // A change of keys cannot be repeated, since it ends the keys that signed it.
         let is_rekey =
             |it: &Payment| matches!(it.action, Action::Rekey { .. } | Action::Claim { .. });
-        let mut is_searched = payments.search.is_none() && payments.list.iter().all(is_rekey);
+        let is_direct = payments.search.is_none_or(|search| search.wallet.is_some());
+        let mut is_searched = is_direct && payments.list.iter().all(is_rekey);
         if !is_searched {
             run.tally.search_signed(start, Proof::IfCheap, &mut run.on_result).await?;
             is_searched = run.tally.open_places().all(|place| run.tally.is_unspent(place, start));
@@ -193,6 +194,7 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
             false => last_valid.back(window),
         };
         places.clone().for_each(|place| self.tally.note_sending(place, last_valid));
+        self.tally.keeper().into_iter().for_each(|it| it.note_sending(&transfer.order));
         let attempt = |(place, pending)| {
             conclude(pending, first..=last_valid).map(move |ending| (place, last_valid, ending))
         };
@@ -263,9 +265,9 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
             {
                 // Someone else may have sent this very order.
                 self.tally.search_signed(height, Proof::AtAnyCost, &mut self.on_result).await?;
-                self.end_unspent(places, height, &Error::Voided);
-                open.retain(|&(place, _)| self.tally.is_open(place));
-                break open;
+                self.end_unspent(places.clone(), height, &Error::Voided);
+                self.refuse(places, &Error::NoStatement);
+                return Ok(());
             }
             let waits_for_earlier = row[..row.len() - 1].contains(&sent);
             if waits_for_earlier || turns.next().is_none() {

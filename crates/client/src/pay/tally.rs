@@ -17,7 +17,8 @@ use tokio::time::Instant;
 use super::{Drawn, Paid, Payments};
 use crate::fate::Proof;
 use crate::log::Sender;
-use crate::past::{Extent, Sieve, Wanted, old_record};
+use crate::past::kept::{Keeper, afters};
+use crate::past::{Extent, Sieve, Wanted};
 use crate::record::Sent;
 use crate::{Absence, Error, Fate, Light, Record, Result, Search};
 
@@ -36,6 +37,7 @@ pub(super) struct Tally<'a> {
     columns: Option<Columns<'a>>,
     pub results: Vec<Option<Paid>>,
     past: Past,
+    keeper: Option<Keeper<'a>>,
     /// By place, the proofs that a payment has had no outcome under protocol version 5.
     pub unlogged: HashMap<usize, Absence>,
     /// Whether the caller has just looked the payments up, under their former spellings too.
@@ -97,6 +99,7 @@ impl<'a> Tally<'a> {
             columns: None,
             results: vec![None; count],
             past: Past::Unread,
+            keeper: None,
             unlogged: HashMap::new(),
             is_looked_up: false,
             is_fit: false,
@@ -115,6 +118,13 @@ impl<'a> Tally<'a> {
 
     fn wallet(&self) -> Option<&'a Path> {
         self.payments.search?.wallet.as_deref()
+    }
+
+    /// What keeps the sender's record. From protocol version 5 none is needed.
+    pub fn keeper(&mut self) -> Option<&mut Keeper<'a>> {
+        let (light, sender, wallet) = (self.light, self.sender, self.wallet());
+        let new = || Keeper::new(light, sender, wallet);
+        self.state.is_none().then(|| self.keeper.get_or_insert_with(new))
     }
 
     pub fn finish(self) -> Vec<Paid> {
@@ -304,6 +314,7 @@ impl<'a> Tally<'a> {
             Err(error) if error.is_pruned() && (since > Height::GENESIS || after.is_some()) => {}
             searched => return searched.map(|()| Past::Whole(to)),
         }
+        self.judge_all(self.light.recorded_orders(self.sender, &self.wanted), on_result).await?;
         match self.search(Extent::Since(since, after), to, on_result).await {
             Err(error) if error.is_pruned() => Ok(Past::Unread),
             searched => searched.map(|()| Past::Lives(to)),
@@ -388,8 +399,8 @@ impl<'a> Tally<'a> {
     /// The hashes that a long order with `last_valid` is known here to have followed.
     fn kept_afters(&self, last_valid: Height) -> impl Iterator<Item = Hash> {
         let drafted = self.payments.search.and_then(|search| search.after).map(|it| it.hash);
-        let records = self.light.old_record_dirs(self.sender, self.wallet()).into_iter();
-        drafted.into_iter().chain(records.flat_map(move |it| old_record::afters(&it, last_valid)))
+        let records = self.light.record_dirs(self.sender, self.wallet()).into_iter();
+        drafted.into_iter().chain(records.flat_map(move |it| afters(&it, last_valid)))
     }
 
     /// Whether a transfer under one of this payment's references is the payment or another.

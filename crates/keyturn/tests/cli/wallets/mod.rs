@@ -12,6 +12,8 @@ mod frozen;
 #[cfg(feature = "protocol-2")]
 mod joint;
 #[cfg(feature = "protocol-2")]
+mod kept_record;
+#[cfg(feature = "protocol-2")]
 mod killed;
 #[cfg(feature = "protocol-2")]
 mod lasting;

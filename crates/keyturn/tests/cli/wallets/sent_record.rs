@@ -13,7 +13,7 @@ use crate::support::{
     wait_blocks,
 };
 
-fn pay(wallet: &str, reference: &str) -> String {
+pub(super) fn pay(wallet: &str, reference: &str) -> String {
     format!("transfer --from {wallet} --to test:1 --amount 1 --reference {reference}")
 }
 
@@ -93,17 +93,17 @@ fn a_wallet_from_before_a_payment_under_version_3_does_not_repeat_it_under_versi
 /// A hash does not show which references are under it.
 #[test]
 #[should_panic(expected = "it stops")]
-fn known_limit_a_wallet_pays_though_nodes_have_pruned_its_orders_from_before_version_5() {
+fn known_limit_a_wallet_that_has_lost_its_record_pays_though_nodes_have_pruned_its_orders() {
     let (sandbox, net) = with_bank(&at_version(4, quick(1)));
     sandbox.ok(&pay("bank", "rent"));
+    shell(&sandbox, "rm -r bank/sent");
     let gone = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
     let (_, report) = sandbox.run(&format!("{} --node {}", pay("bank", "tax"), gone.url));
     assert_ne!(report["error"]["code"], "pruned", "it stops");
 }
 
 #[test]
-#[should_panic(expected = "it waits for the node that is down")]
-fn known_limit_a_draft_reads_archived_orders_at_once_though_a_node_is_down() {
+fn a_draft_reads_archived_orders_at_once_though_a_node_is_down() {
     let (sandbox, net) = with_bank(&at_version(4, quick(1)));
     write_payments(&sandbox, 1);
     sandbox.ok("transfer --from bank --to test:1 --amount 2");
