@@ -92,6 +92,10 @@ impl Forecast {
                 spent += i128::from(row.amount.0);
             }
             due = spent.max(0).unsigned_abs().max(due);
+            // A payment to oneself needs the money, and leaves it where it is.
+            if matches!(payment.action, Action::Pay { .. }) && row.to == sender {
+                spent -= i128::from(row.amount.0);
+            }
         }
         let (mut duplicates, mut is_unchecked) = (BTreeMap::new(), false);
         if purpose == Purpose::SignFile {

@@ -2,7 +2,11 @@
 
 use std::fs;
 
-use keyturn::localnet::Init;
+use keyturn::commands::block_on;
+use keyturn::localnet::{Init, Localnet};
+use keyturn_chain::{Action, Amount};
+use keyturn_client::{Answer, Client, Payment, Wallet};
+use keyturn_payments::terms::Terms;
 use serde_json::Value;
 
 use crate::operators::{activation, api, pass};
@@ -268,4 +272,44 @@ fn a_failed_settlement_names_its_cause_however_late_that_leg_comes() {
     }
     let said = shell(&sandbox, "keyturn terms settle terms --from bank || true");
     assert!(said.contains("line 22: rejected: no such hold is open\n21 other lines"), "{said}");
+}
+
+/// Sends `payments` of the bank as one atomic bulk, as a settler's own program could.
+fn send_unchecked(sandbox: &Sandbox, net: &Localnet, payments: &[Payment]) {
+    let send = async {
+        let (light, wallet) = (sandbox.light(net), Wallet::open(&sandbox.path("bank"))?);
+        let payer = wallet.payer(&light).await?;
+        let order = Payment::atomic_order(payments, wallet.id, light.last_valid(light.height()));
+        let transfer = payer.sign(light.network(), Vec::from_iter(order)).await?.remove(0);
+        Ok(Client::start(light).submit_bulk(transfer, None)[0].answer().await)
+    };
+    let answer = block_on(send).unwrap();
+    assert!(matches!(&answer, Answer::Committed(it) if !it.outcome.is_rejected()), "{answer:?}");
+}
+
+#[test]
+fn terms_are_judged_by_their_holds_if_their_settler_has_used_up_their_name() {
+    let (sandbox, net) = with_bank(&quick(1));
+    draw(&sandbox, 5, "terms");
+    for payer in ["test:1", "test:2"] {
+        sandbox.ok(&format!("terms hold terms --from {payer} --seconds 600"));
+    }
+    let terms = Terms::read(&sandbox.path("terms"), sandbox.light(&net).network()).unwrap();
+    let mut decoy = terms.bulk(1).payments.pop().unwrap();
+    decoy.action = Action::Pay { receiver: terms.settler(), amount: Amount(1) };
+    send_unchecked(&sandbox, &net, &[decoy]);
+    let said = shell(&sandbox, "! keyturn terms check terms");
+    assert!(said.contains(": held") && said.contains("can still settle"), "{said}");
+    send_unchecked(&sandbox, &net, &terms.bulk(2).payments);
+    assert_eq!(sandbox.ok("terms check terms")["state"], "settled");
+}
+
+/// The chain does not know which references belong to terms, and no other can be derived for a leg.
+#[test]
+#[should_panic(expected = "the terms are stopped")]
+fn known_limit_terms_survive_another_order_under_a_legs_reference() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    draw(&sandbox, 5, "terms");
+    sandbox.run("transfer --from test:1 --to bank --amount 1 --reference CYCLE/1");
+    assert_eq!(sandbox.run("terms check terms").1["state"], "waiting", "the terms are stopped");
 }

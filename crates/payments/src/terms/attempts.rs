@@ -8,20 +8,22 @@ use keyturn_client::{Light, ReferenceText};
 use super::{Part, Terms};
 use crate::{Error, Payroll, Result, Row};
 
-/// What has become of the name of some terms. At most one attempt under a name settles.
+/// What has become of the name of some terms. Clients let at most one attempt under a name
+/// settle. The chain does not know that rule, so only their holds can show that terms never will.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Fate {
     /// Exactly these terms have settled.
     Settled { attempt: u32 },
-    /// Other terms have settled under their name.
+    /// Other terms, or another order of the settler's, have settled under their name.
     Taken,
     /// Each attempt before `next` is proved to be rejected. That `next` is unused is the nodes' word.
     Open { next: u32 },
 }
 
 impl Fate {
-    pub const TAKEN: &str = "other terms have settled under this name, so these never will. \
-                             Leave what those have paid out of any new terms";
+    pub const TAKEN: &str = "other terms have settled under this name, so clients send no attempt at \
+        these. A settler's own program can still settle them while their holds are open. So see that \
+        those have ended unpaid before you draw up new terms, and leave out what is paid";
 }
 
 impl Terms {

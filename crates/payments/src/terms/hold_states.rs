@@ -29,11 +29,12 @@ enum Finding {
 }
 
 impl Terms {
-    /// The state of each hold, by the number of its leg. No node shows the attempt `next`.
+    /// The state of each hold, by the number of its leg. No node shows the attempt `next`, which is
+    /// `None` if their name is taken.
     pub(super) async fn hold_states(
         &self,
         light: &Light,
-        next: u32,
+        next: Option<u32>,
         on_leg: &impl Fn(),
     ) -> Result<BTreeMap<u64, &'static str>> {
         let each = Vec::from_iter(self.holds().map(|leg| async move {
@@ -48,7 +49,7 @@ impl Terms {
             if let Some((leg, finding)) = found.iter_mut().find(|it| it.1.rules_out_settlement()) {
                 *finding = self.find(light, *leg).await?;
                 is_unsettled = finding.rules_out_settlement();
-            } else {
+            } else if let Some(next) = next {
                 let last = self.member_reference(1, next).reference();
                 is_unsettled = matches!(use_of(light, self.settler, last).await?, Use::Unused);
             }

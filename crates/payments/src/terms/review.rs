@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use super::attempts::Fate;
 use super::{LEGS_AT_ONCE, Part, Terms};
-use crate::Result;
+use crate::{Result, is_frozen};
 
 /// The default is that of terms which no node was asked about.
 #[derive(Debug, Default)]
@@ -17,6 +17,8 @@ pub struct Review {
     pub legs: Vec<LegReview>,
     /// Whether other terms have settled under their name.
     is_taken: bool,
+    /// Whether their settler's account is frozen.
+    is_frozen: bool,
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -33,17 +35,22 @@ impl Review {
     /// Calls `on_leg` whenever it has learnt of one.
     pub async fn ask(light: &Light, terms: &Terms, on_leg: impl Fn()) -> Result<Self> {
         let (assets, fate) = (light.assets().await?, terms.fate(light).await?);
-        let (is_open, is_taken) = (matches!(fate, Fate::Open { .. }), fate == Fate::Taken);
         let standing = |id| async move { Result::<_>::Ok(light.account(id).await?.0.standing) };
         let holds = match fate {
-            Fate::Open { next } => terms.hold_states(light, next, &on_leg).await?,
-            _ => BTreeMap::new(),
+            Fate::Open { next } => terms.hold_states(light, Some(next), &on_leg).await?,
+            Fate::Taken => terms.hold_states(light, None, &on_leg).await?,
+            Fate::Settled { .. } => BTreeMap::new(),
         };
+        // A bound hold is accepted only with all others, under whatever references that was.
+        let is_settled = holds.values().any(|state| *state == "accepted");
+        let is_open = matches!(fate, Fate::Open { .. }) && !is_settled;
+        let is_taken = fate == Fate::Taken && !is_settled;
         let (assets, holds, on_leg, standing) = (&assets, &holds, &on_leg, &standing);
         let each = Vec::from_iter(terms.legs().map(|(number, part)| async move {
             let (from, to) = tokio::try_join!(standing(part.from), standing(part.to))?;
             let asset = from.asset();
             let state = match part.from == terms.settler() {
+                false if is_taken && holds[&number] == "held" => Some("held"),
                 _ if is_taken => Some("conflict"),
                 _ if asset != to.asset() => Some("wrong_asset"),
                 true => None,
@@ -71,11 +78,12 @@ impl Review {
             })
         }));
         let mut legs: Vec<_> = stream::iter(each).buffered(LEGS_AT_ONCE).try_collect().await?;
-        let funds = light.account(terms.settler()).await?.0.posting.balance;
-        if let Some(at) = terms.first_unfunded(funds).filter(|_| is_open) {
+        let settler = light.account(terms.settler()).await?.0;
+        let is_frozen = is_open && is_frozen(light, &settler).await?;
+        if let Some(at) = terms.first_unfunded(settler.posting.balance).filter(|_| is_open) {
             legs[at].state.get_or_insert("unfunded");
         }
-        Ok(Self { legs, is_taken })
+        Ok(Self { legs, is_taken, is_frozen })
     }
 
     /// The state of the whole in a word, and in a sentence.
@@ -86,6 +94,9 @@ impl Review {
             () if self.is_taken => ("conflict", Fate::TAKEN),
             // Holds are read at different heights, and a bound one is accepted only with all others.
             () if states().any(|it| it == "accepted") => ("settled", "they have settled"),
+            () if self.is_frozen && are_all(&["held", "missing", "suspended", "unfunded"]) => {
+                ("blocked", "they cannot settle while the settler's account is frozen")
+            }
             () if are_all(&["held"]) => ("ready", "they can settle"),
             () if are_all(&["held", "missing"]) => ("waiting", "some holds are missing"),
             () if are_all(&["held", "missing", "suspended", "unfunded"]) => (
@@ -105,6 +116,11 @@ impl Review {
                  it is open, or else read its payer's statement before you draw them up again",
                 )
             }
+            () if states().any(|it| it == "unbound") => (
+                "failed",
+                "they cannot settle, but a leg that is `unbound` may be paid, since its receiver can \
+                 accept it alone. Read its payer's statement before you draw them up again",
+            ),
             () if states().any(|it| it == "ended") => (
                 "failed",
                 "they cannot settle, and nodes have pruned how a hold has ended. Unless its receiver \

@@ -9,6 +9,7 @@ mod pace;
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
+use keyturn_api::ErrorCode;
 use keyturn_chain::{
     AccountId, AccountKind, Action, Details, Hold, Memo, Outcome, Reason, Reference,
 };
@@ -120,6 +121,15 @@ impl Teller {
         match self.end(accept.clone(), hold.terms.is_none()).await? {
             Paid::Now(record) | Paid::Before(record)
                 if record.outcome == Outcome::Rejected(Reason::BulkFailed) =>
+            {
+                self.end(accept, false).await
+            }
+            // A block, or the account's share of the log, may have no room for so many at once.
+            Paid::Refused(error)
+                if matches!(
+                    error.api_code(),
+                    Some(ErrorCode::TooLarge | ErrorCode::LastingLimit)
+                ) =>
             {
                 self.end(accept, false).await
             }
