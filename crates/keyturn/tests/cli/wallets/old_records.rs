@@ -95,7 +95,7 @@ fn a_record_that_is_damaged_or_was_begun_late_shows_no_reference_to_be_unused() 
     late.splice(runs.., [0; 4]);
     late.extend(Hash::raw(&late).0);
     fs::write(sandbox.path("late"), late).unwrap();
-    shell(&sandbox, "mv bank/sent whole");
+    shell(&sandbox, "rm -r bank/sent/orders-*; mv bank/sent whole");
     for damage in [
         "cp ../../late manifest",
         "truncate -s 100 *.run",

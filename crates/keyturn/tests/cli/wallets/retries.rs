@@ -96,6 +96,7 @@ fn a_wallet_whose_orders_are_gone_repeats_none_and_can_still_move_its_money() {
     sandbox.ok(&format!("{PAY} rent"));
     wait_blocks(&net, 0, 45);
 
+    shell(&sandbox, "rm -r bank/sent");
     let gone = Relay::new(api(&net, 0), HISTORY, Fault::PrunedBelow(height(&net, 0)));
     let on_gone = |command: &str| format!("{command} --node {}", gone.url);
     sandbox.fails("usage", "account forget bank");

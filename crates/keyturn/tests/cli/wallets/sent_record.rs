@@ -79,6 +79,7 @@ fn a_wallet_from_before_a_payment_under_version_3_does_not_repeat_it_under_versi
     sandbox.ok("transfer --from test:0 --to bank --amount 3");
     sandbox.ok(&pay("bank", "tax"));
 
+    shell(&sandbox, "rm -r bank/sent");
     let watch = Relay::new(api(&net, 0), "statement", Fault::PrunedBelow(0));
     let retry = format!("{} --node {}", pay("bank", "rent"), watch.url);
     assert_eq!(sandbox.ok(&retry)["id"], rent["id"]);
@@ -120,7 +121,7 @@ fn a_draft_from_an_account_file_leaves_another_users_wallet_alone() {
     sandbox.ok(&pay("bank", "rent"));
     activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 5"));
     // Only root can give a directory away. Anyone else finds one of root's.
-    shell(&sandbox, "cd bank; chown 65533 keys || { rm -r keys; ln -s /usr keys; }");
+    shell(&sandbox, "cd bank; rm -r sent; chown 65533 keys || { rm -r keys; ln -s /usr keys; }");
     sandbox
         .ok("payment draft --from bank/account.json --to test:1 --amount 1 --reference a --out b");
     assert!(!sandbox.path("bank/earlier").exists());
