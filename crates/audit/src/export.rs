@@ -77,7 +77,9 @@ pub fn export(
     if end == Height::GENESIS {
         return Ok(Exported::default());
     }
-    export_handovers(node, &catalog, first..=last)?;
+    // An epoch's last block may call for a committee, without which no node can take that epoch.
+    let reached = epochs.of(epochs.last(last).min(node.head()).next());
+    export_handovers(node, &catalog, first..=reached)?;
     let meter = Meter::new(end.since(epochs.start(first)), progress);
     let export_window = |start: u64| {
         let window = start..(start + WINDOW_EPOCHS).min(last + 1);
@@ -124,8 +126,12 @@ fn export_handovers(
         let epoch = epochs.of(handover.committee.first_height);
         if epoch > *wanted.end() {
             break;
+        } else if handover.committee.hash() != handover.header.next_committee {
+            let height = handover.header.height;
+            let cause = format!("the node gives another committee than block {height} names");
+            return Err(io::Error::other(cause));
         } else if wanted.contains(&epoch) {
-            catalog.archive().put_handover(&handover, |_| true)?;
+            catalog.archive().add_handover(&handover)?;
         }
     }
     Ok(())
@@ -190,5 +196,5 @@ fn export_epoch(
         held.unsigned_bodies = count(&missing.signatures);
         held.bodies -= count(&missing.bodies) + held.unsigned_bodies;
     }
-    archive.put_run(&run, |_| true).map(|()| held)
+    archive.add_run(&run).map(|()| held)
 }

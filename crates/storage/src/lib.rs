@@ -173,6 +173,11 @@ pub trait ChainReader {
         Stock::default()
     }
 
+    /// The heights whose own certificates it will not ask of any peer: it has them, or keeps none.
+    fn unneeded_certificates(&self) -> RangeSet<u64> {
+        RangeSet::new()
+    }
+
     /// The heights of the finished snapshots, rising. Genesis accounts are the one at height 0.
     fn snapshots(&self) -> Vec<Height>;
 
@@ -209,7 +214,7 @@ pub trait ChainWriter: ChainReader {
     /// Adds the own certificate of a held header, in any order of heights. A repeat is harmless.
     fn put_certificate(&mut self, certificate: &Certificate) -> io::Result<()>;
 
-    /// Whether bodies are due to be pruned once a peer says that it keeps them.
+    /// Whether anything is due to be pruned on a keeper's word.
     fn awaits_keeper(&self) -> bool {
         false
     }
@@ -219,8 +224,26 @@ pub trait ChainWriter: ChainReader {
         RangeSet::new()
     }
 
-    /// Tells what a peer has [promised](ChainReader::promise), in answer to a request of this age.
+    /// Tells what enough keepers have [promised](ChainReader::promise), in answer to requests of this age.
     fn note_promised(&mut self, _promised: &Stock, _age: Duration) {}
+
+    /// How many keepers the operator has named.
+    fn keepers(&self) -> usize {
+        0
+    }
+
+    /// Whether bodies go only once two keepers have promised them.
+    fn needs_two_keepers(&self) -> bool {
+        false
+    }
+
+    /// The first height whose certificate is due to be pruned once no keeper needs it.
+    fn first_due_certificate(&self) -> Option<Height> {
+        None
+    }
+
+    /// Tells that no keeper [needs](ChainReader::unneeded_certificates) those of the epochs below one.
+    fn release_certificates(&mut self, _below_epoch: u64) {}
 
     /// Moves the tip to the end of `gap`, durably. All writes so far are synced.
     fn skip(&mut self, gap: Gap) -> io::Result<()>;

@@ -22,6 +22,16 @@ impl Stock {
     pub fn and(&self, other: &Self) -> Self {
         Self { bodies: &self.bodies | &other.bodies, signed: &self.signed | &other.signed }
     }
+
+    /// What both hold.
+    pub fn shared_with(&self, other: &Self) -> Self {
+        Self { bodies: &self.bodies & &other.bodies, signed: &self.signed & &other.signed }
+    }
+
+    /// As many of the lowest `heights` as an encoding holds.
+    pub fn of_lowest(heights: RangeSet<u64>) -> Self {
+        Self { bodies: heights.into_iter().take(MAX_RUNS).collect(), signed: RangeSet::new() }
+    }
 }
 
 /// The numbers of `set` that are in none of `others`.

@@ -234,3 +234,15 @@ fn headers_that_earlier_releases_wrote_in_pieces_are_read_as_one_run() {
     scratch.archive.put_run(&headers(0..9), |_| true).unwrap();
     assert_eq!(scratch.catalog().run(0).unwrap(), headers(0..9));
 }
+
+#[test]
+fn unverified_headers_replace_a_damaged_manifest_and_no_intact_one() {
+    let (scratch, mut forged) = (Scratch::new(), headers(0..9));
+    forged.headers[3].time_ms += 1;
+    scratch.archive.add_run(&headers(0..9)).unwrap();
+    assert!(scratch.archive.add_run(&forged).is_err());
+    assert_eq!(scratch.catalog().run(0).unwrap(), headers(0..9));
+    fs::write(scratch.files("manifests", "headers").pop().unwrap(), "torn").unwrap();
+    scratch.archive.add_run(&headers(0..9)).unwrap();
+    assert_eq!(scratch.catalog().run(0).unwrap(), headers(0..9));
+}

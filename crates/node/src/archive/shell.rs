@@ -1,6 +1,7 @@
 //! The thread that runs the reconciler. Each job gets a thread of its own, so this one never waits for
 //! the archive, and no failure of the archive ends it.
 
+use std::fs::File;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
@@ -10,7 +11,7 @@ use anyhow::{Context, Result};
 use keyturn_archive::index::Finder;
 use keyturn_archive::{Access, Archive, Bucket, Location, Mark, Tables, Worker};
 use keyturn_chain::{Genesis, Schedule};
-use keyturn_crypto::Hash;
+use keyturn_crypto::{Hash, ProtocolVersion};
 use keyturn_files::files;
 use keyturn_history::{Assignment, Disk, Job, Outcome, Reconciler, Settings, Span, Verdict};
 use keyturn_mesh::descriptors::Descriptors;
@@ -44,6 +45,8 @@ struct Workshop {
     location: Location,
     /// The first survey that can open the archive sets it. No other job begins before that.
     worker: OnceLock<Worker<ChainStore>>,
+    /// The archive's directory, while it is [locked](Self::shut_out_release_0_2).
+    lock: OnceLock<File>,
 }
 
 struct Finished {
@@ -78,8 +81,8 @@ impl Shell {
     /// Runs for as long as the node does. It fails only if it cannot write the node's own files.
     pub fn run(mut self, node: &Handle) -> Result<()> {
         let (state, location) = (self.state.clone(), self.location.clone());
-        let workshop =
-            Arc::new(Workshop { node: node.clone(), state, location, worker: OnceLock::new() });
+        let (worker, lock) = Default::default();
+        let workshop = Arc::new(Workshop { node: node.clone(), state, location, worker, lock });
         let ((sender, finished), origin) = (mpsc::channel(), Instant::now());
         loop {
             let disk = look_at_disk(node);
@@ -177,9 +180,25 @@ impl Workshop {
             if matches!(outcome, Outcome::Surveyed(_)) && !path.try_exists()? {
                 files::write_json(&path, &worker.mark().id())?;
             }
+            if !matches!(outcome, Outcome::Away(_)) {
+                self.shut_out_release_0_2();
+            }
             io::Result::Ok(outcome)
         };
         perform().unwrap_or_else(|error| Outcome::Away(error.to_string()))
+    }
+
+    /// An export of release 0.2 cuts a file of the old layout off at a damaged frame. It leaves a locked
+    /// directory alone, and any network that was founded after protocol version 3.
+    fn shut_out_release_0_2(&self) {
+        if let Location::Directory(dir) = &self.location
+            && self.node.genesis.version <= ProtocolVersion::V3
+            && self.lock.get().is_none()
+            && dir.join("bodies").exists()
+            && let Some(locked) = File::open(dir).ok().filter(|it| it.try_lock_shared().is_ok())
+        {
+            self.lock.get_or_init(|| locked);
+        }
     }
 
     fn open(&self) -> io::Result<Worker<ChainStore>> {

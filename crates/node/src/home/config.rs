@@ -34,9 +34,9 @@ pub struct Config {
     /// The `HOST:PORT` addresses that the node dials. The list may name this node too. A follower needs
     /// a voting validator among them. A change takes no restart.
     pub peers: Vec<PeerAddress>,
-    /// The addresses of the nodes that this one trusts to keep history for good. With no archive, it
-    /// prunes only what one of them says that it keeps. It dials them as it does `peers`. A change
-    /// takes no restart.
+    /// The addresses of the nodes that this one trusts to keep history for good. It prunes bodies
+    /// once two of them have those, or one and its archive, or the only one. It drops certificates once
+    /// none of them needs those. It dials them as it does `peers`. A change takes no restart.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub keepers: Vec<PeerAddress>,
     /// The address that a validator announces to the others. Set it behind NAT. [default: where it

@@ -6,6 +6,11 @@ use super::{Config, Home, Retention};
 use crate::archive;
 
 impl Config {
+    /// An address that is named twice counts once.
+    pub(crate) fn keeper_count(&self) -> usize {
+        self.keepers.iter().enumerate().filter(|(at, it)| !self.keepers[..*at].contains(it)).count()
+    }
+
     /// What the store is to keep.
     pub(crate) fn store_retention(&self) -> keyturn_store::Retention {
         let Retention { keep_certificates, body_blocks, signature_blocks, discard_last_copy } =

@@ -69,6 +69,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     let store = store.context("cannot open the chain")?;
     store.check_home().context("the node must be able to write its home, as well as data/")?;
     damage::require_headers(&store, config.validator)?;
+    store.set_keepers(config.keeper_count());
     match is_heir {
         // The record may hold what the operator has accepted for a later start.
         true => store.resume_retention(config.store_retention()),
@@ -178,7 +179,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     process::spawn("home", Priority::Normal, &inbox, move |_| {
         disk::watch_home(&watched, &checkpoint)
     })?;
-    let reload = Reload::new(home.clone(), Config::clone(&config), mesh.board());
+    let reload = Reload::new(home.clone(), Config::clone(&config), mesh.board(), store.clone());
     let (own, lease) = (post.clone(), watch.lease_term());
     process::spawn("watch", Priority::Normal, &inbox, move |_| watch.run(reload, &node, &own))?;
     let parts = Parts {

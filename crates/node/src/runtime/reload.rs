@@ -4,12 +4,14 @@ use std::sync::Arc;
 
 use keyturn_files::{Stamp, stamp};
 use keyturn_mesh::Board;
+use keyturn_store::ChainStore;
 
 use crate::{Config, Home};
 
 pub struct Reload {
     home: Home,
     board: Arc<Board>,
+    store: ChainStore,
     /// The settings that are in force.
     config: Config,
     /// Of `config.toml`, as it was last read.
@@ -17,9 +19,9 @@ pub struct Reload {
 }
 
 impl Reload {
-    pub fn new(home: Home, config: Config, board: Arc<Board>) -> Self {
+    pub fn new(home: Home, config: Config, board: Arc<Board>, store: ChainStore) -> Self {
         board.keepers.lock().clone_from(&config.keepers);
-        Self { home, board, config, stamp: None }
+        Self { home, board, store, config, stamp: None }
     }
 
     pub fn in_force(&self) -> &Config {
@@ -52,6 +54,7 @@ impl Reload {
             tracing::info!(peers = config.peers.len(), "the list of peers changed");
             self.config.peers.clone_from(&config.peers);
             self.config.keepers.clone_from(&config.keepers);
+            self.store.set_keepers(config.keeper_count());
             self.board.keepers.lock().clone_from(&config.keepers);
             *self.board.configured.lock() = Some(config.dialled());
         }

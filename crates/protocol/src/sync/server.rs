@@ -7,7 +7,7 @@ use keyturn_chain::{Body, Committee, Height, encode};
 
 use super::wire::{Copies, MAX_ITEMS, PIECE_BYTES, REPLY_BYTES};
 use super::{Ask, EpochStartProof, Holdings, Piece, Reply, Request, Response, Stretch};
-use keyturn_storage::{ChainReader, Proofs, lean_body};
+use keyturn_storage::{ChainReader, Proofs, Stock, lean_body, within};
 
 /// Answers any request, however wild, with a bounded amount of reading.
 pub fn serve<R: ChainReader + ?Sized>(chain: &R, request: Request) -> io::Result<Response> {
@@ -47,6 +47,10 @@ fn answer<R: ChainReader + ?Sized>(
         Ask::Stock => {
             let kept_for_good = chain.kept_for_good();
             Reply::Stock { held: chain.stock().and(&kept_for_good), kept_for_good }
+        }
+        Ask::Promise { first, count: 0 } => {
+            let heights = within(&chain.unneeded_certificates(), first..u64::MAX);
+            Reply::Promise(Stock::of_lowest(heights))
         }
         Ask::Promise { first, count } => {
             Reply::Promise(chain.promise(first..first.saturating_add(count.into())))

@@ -51,6 +51,8 @@ pub enum Ask {
     /// answered `Stock`.
     AnyBodies { first: Height, count: u8, offset: u32, certificates: bool },
     /// To read back these epochs, which the asker would prune. It too follows an answer to `Stock`.
+    /// With a count of 0, it asks for the heights from `first` on whose certificates the peer does not
+    /// need. Releases up to 0.4.0 answer that with none.
     Promise { first: u64, count: u8 },
     /// A segment of the log of references, as that stood with `size` entries. Only a chain of protocol
     /// version 5 has any, and every peer that has reached it can read this.

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use borsh::BorshDeserialize;
 use keyturn_chain::{Ballot, Certificate, EpochCursor, Epochs, Header, Height, StoredHeader};
 use keyturn_crypto::Hash;
-use keyturn_storage::{Append, EpochStart, damaged, within};
+use keyturn_storage::{Append, EpochStart, damaged, within, without};
 use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 
@@ -75,6 +75,8 @@ pub(super) struct Headers {
     certificates: FileSet,
     /// Heights whose own certificates were found damaged, and so count as missing.
     damaged_certificates: Mutex<BTreeSet<Height>>,
+    /// Those that were put for earlier headers since the last sync.
+    unsynced_certificates: Mutex<RangeSet<u64>>,
     /// The oldest epoch that may have a certificate file.
     oldest_certified: AtomicU64,
     uncertified: Mutex<Uncertified>,
@@ -103,6 +105,7 @@ impl Headers {
             sealed,
             certificates,
             damaged_certificates: Mutex::default(),
+            unsynced_certificates: Mutex::default(),
             oldest_certified: files.first().map_or(epoch, |&first| first.min(epoch)).into(),
             uncertified: Mutex::new(Uncertified::new(epochs)),
             synced: 0.into(),
@@ -212,6 +215,14 @@ impl Headers {
         let mut missing = self.uncertified.lock().missing(first, oldest);
         missing.extend(self.damaged_certificates.lock().iter().map(|at| at.0..at.next().0));
         within(&missing, first.0..tip.next().0)
+    }
+
+    /// The heights whose own certificates are known to be durable.
+    pub fn held_certificates(&self) -> RangeSet<u64> {
+        let first = self.first().max(self.certificates_from());
+        let held = self.uncertified.lock().held(first.0..self.synced.load(Ordering::Relaxed) + 1);
+        let unsynced = self.unsynced_certificates.lock().clone();
+        without(held, self.missing_certificates().iter().chain(unsynced.iter()))
     }
 
     /// The height from which on every header is held.
@@ -330,6 +341,7 @@ impl Headers {
         let height = certificate.statement.height;
         assert!(height <= self.tip(), "a certificate comes after its header");
         let epoch = self.epochs.of(height);
+        self.unsynced_certificates.lock().insert(height.0..height.next().0);
         if self.damaged_certificates.lock().remove(&height) {
             self.certificates.reopen_if_cut(epoch)?;
         } else if self.epochs.is_last(height) || self.certificates.place(epoch, height.0)?.is_some()
@@ -374,15 +386,21 @@ impl Headers {
     pub fn sync(&self) -> io::Result<()> {
         self.sealed.sync()?;
         self.certificates.sync()?;
+        self.unsynced_certificates.lock().clear();
         self.synced.store(self.tip().0, Ordering::Relaxed);
         Ok(())
     }
 
-    /// Removes the certificate files of the epochs before the previous one.
-    pub fn prune_certificates(&self) -> io::Result<()> {
+    /// The epochs before the previous one that may have certificate files.
+    pub fn old_certified_epochs(&self) -> Range<u64> {
         // Until its seal is durable, an epoch's file holds the only copy of its headers.
         let tip = Height(self.synced.load(Ordering::Relaxed));
-        let keep_from = self.epochs.of(tip).saturating_sub(1);
+        self.oldest_certified.load(Ordering::Relaxed)..self.epochs.of(tip).saturating_sub(1)
+    }
+
+    /// Removes the files of those that are `below` an epoch.
+    pub fn prune_certificates(&self, below: u64) -> io::Result<()> {
+        let keep_from = self.old_certified_epochs().end.min(below);
         if self.oldest_certified.fetch_max(keep_from, Ordering::Relaxed) < keep_from {
             self.uncertified.lock().doubt(1..self.epochs.start(keep_from).0);
             let files = self.certificates.folder.numbers()?;

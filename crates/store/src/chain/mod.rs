@@ -11,6 +11,7 @@ mod promises;
 mod releases;
 mod retention;
 mod salvage;
+mod scrub;
 mod sealed;
 mod signatures;
 mod synced;
@@ -48,6 +49,7 @@ use self::gap::GapRecord;
 use self::handovers::{Handovers, StandIns};
 use self::headers::Headers;
 use self::promises::Promises;
+use self::scrub::Scrub;
 use self::sealed::Sealed;
 use self::signatures::SignaturePruner;
 use self::synced::{SyncMark, Synced};
@@ -91,6 +93,7 @@ pub(crate) struct Parts {
     keys: Arc<KeyStore>,
     pruning: Mutex<Pruning>,
     promises: Mutex<Promises>,
+    scrub: Mutex<Scrub>,
     disk: RoomWatch,
     pub index: Index,
     pub guides: Guides,
@@ -183,6 +186,7 @@ impl ChainStore {
             keys,
             pruning: Mutex::default(),
             promises: Mutex::default(),
+            scrub: Scrub::open(data, network).into(),
             disk: RoomWatch::new(data),
             index: Index::open(data, network)?,
             guides: Guides::open(data, network, epochs)?,
@@ -337,6 +341,14 @@ impl ChainReader for ChainStore {
         self.promise_epochs(epochs)
     }
 
+    fn unneeded_certificates(&self) -> RangeSet<u64> {
+        match self.applied_retention() {
+            Some(Retention { keep_certificates: true, .. }) => self.0.headers.held_certificates(),
+            Some(_) => RangeSet::from_iter(std::iter::once(0..self.0.headers.tip().next().0)),
+            None => RangeSet::new(),
+        }
+    }
+
     fn body_bytes(&self, height: Height) -> io::Result<Option<Vec<u8>>> {
         if height < self.0.headers.first() { Ok(None) } else { self.0.bodies.bytes(height) }
     }
@@ -392,7 +404,7 @@ impl ChainWriter for ChainStore {
     }
 
     fn awaits_keeper(&self) -> bool {
-        self.epochs_without_keeper() > 0
+        self.needs_keepers_word()
     }
 
     fn prunable_beside(&self, kept: &Stock) -> RangeSet<u64> {
@@ -401,8 +413,26 @@ impl ChainWriter for ChainStore {
 
     fn note_promised(&mut self, promised: &Stock, age: Duration) {
         if let Some(asked_at) = Instant::now().checked_sub(age) {
-            self.release(&self.due_and_kept(promised), asked_at);
+            self.note_kept(self.due_and_kept(promised), asked_at);
         }
+    }
+
+    fn keepers(&self) -> usize {
+        self.0.pruning.lock().keepers
+    }
+
+    fn needs_two_keepers(&self) -> bool {
+        let has_archive =
+            self.applied_retention().is_some_and(|it| it.keeper == Custodian::Archive);
+        self.keepers() > 1 && !has_archive
+    }
+
+    fn first_due_certificate(&self) -> Option<Height> {
+        self.certificates_awaiting_keepers().next().map(|epoch| self.0.epochs.first_header(epoch))
+    }
+
+    fn release_certificates(&mut self, below_epoch: u64) {
+        self.0.pruning.lock().certified_below = below_epoch;
     }
 
     fn skip(&mut self, gap: Gap) -> io::Result<()> {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use keyturn_chain::{Epochs, Height};
-use keyturn_storage::within;
+use keyturn_storage::{within, without};
 use rangemap::RangeSet;
 
 #[derive(Debug)]
@@ -63,6 +63,12 @@ impl Uncertified {
 
     pub fn counts_as_held(&self, height: Height) -> bool {
         !self.missing.contains(&height.0) && !self.unsurveyed.contains(&height.0)
+    }
+
+    /// Those of `heights` that count as held.
+    pub fn held(&self, heights: Range<u64>) -> RangeSet<u64> {
+        let all = RangeSet::from_iter(Some(heights).filter(|it| !it.is_empty()));
+        without(all, self.missing.iter().chain(self.unsurveyed.iter()))
     }
 
     /// The height from which on none is missing or in doubt.

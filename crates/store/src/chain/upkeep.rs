@@ -36,14 +36,52 @@ pub(super) struct Pruning {
     /// What is due and has yet to be released.
     waiting: Prunable,
     released: Releases,
+    /// How many keepers the operator has named.
+    pub keepers: usize,
+    /// What a keeper has promised a node that has an archive too.
+    promised: Releases,
+    /// The epoch below which no keeper needs a certificate from this node.
+    pub certified_below: u64,
     /// Peers are asked for these, though the retention does not keep them.
     pub wanted_for_archive: Missing,
 }
 
+impl Pruning {
+    fn custodian(&self) -> Option<Custodian> {
+        self.retention.map(|it| it.keeper)
+    }
+
+    /// Whether an epoch takes a keeper's promise first, and then a reading from the archive.
+    fn needs_both(&self) -> bool {
+        self.custodian() == Some(Custodian::Archive) && self.keepers > 0
+    }
+}
+
 impl ChainStore {
-    /// What the retention no longer keeps, and waits to be released.
+    /// What the retention no longer keeps, and waits only to be released.
     pub fn due(&self) -> Prunable {
-        self.0.pruning.lock().waiting.clone()
+        let pruning = self.0.pruning.lock();
+        let (Prunable { bodies, signatures }, promised) =
+            (&pruning.waiting, pruning.promised.all());
+        match pruning.needs_both() {
+            true => Prunable { bodies: bodies & &promised, signatures: signatures & &promised },
+            false => pruning.waiting.clone(),
+        }
+    }
+
+    /// Says how many keepers the operator has named. It comes before the first [`Self::maintain`].
+    pub fn set_keepers(&self, count: usize) {
+        let pruning = &mut *self.0.pruning.lock();
+        (pruning.keepers, pruning.certified_below) = (count, 0);
+    }
+
+    /// Takes note that enough keepers had `epochs` at `seen_at`.
+    pub(super) fn note_kept(&self, epochs: RangeSet<u64>, seen_at: Instant) {
+        let custodian = self.0.pruning.lock().custodian();
+        match custodian {
+            Some(Custodian::Peer) => self.release(&epochs, seen_at),
+            _ => self.0.pruning.lock().promised.add(epochs, seen_at),
+        }
     }
 
     /// Has peers asked for what the node's archive lacks.
@@ -68,18 +106,45 @@ impl ChainStore {
 
     /// Uses up the release of `epoch`, and says whether it may be pruned at this moment.
     fn take_release(&self, keeper: Custodian, epoch: u64) -> bool {
-        keeper == Custodian::Nobody || !self.0.pruning.lock().released.take(&only(epoch)).is_empty()
+        let pruning = &mut *self.0.pruning.lock();
+        let [is_released, is_promised] = [&mut pruning.released, &mut pruning.promised]
+            .map(|releases| !releases.take(&only(epoch)).is_empty());
+        keeper == Custodian::Nobody || (is_released && (is_promised || !pruning.needs_both()))
+    }
+
+    /// The epochs whose bodies or signatures go only on a keeper's word.
+    fn bodies_awaiting_keepers(&self) -> RangeSet<u64> {
+        let pruning = self.0.pruning.lock();
+        let asks = pruning.custodian() == Some(Custodian::Peer) || pruning.needs_both();
+        if asks { pruning.waiting.epochs() } else { RangeSet::new() }
+    }
+
+    /// The first epoch whose certificates a keeper may still need, if the node waits for any.
+    fn certificates_needed_from(&self) -> Option<u64> {
+        let pruning = self.0.pruning.lock();
+        (pruning.keepers > 0 && pruning.custodian() != Some(Custodian::Nobody))
+            .then_some(pruning.certified_below)
+    }
+
+    /// The epochs whose certificates go once the keepers need them no more.
+    pub(super) fn certificates_awaiting_keepers(&self) -> Range<u64> {
+        let prunes = self.applied_retention().is_some_and(|it| !it.keep_certificates);
+        let Some(from) = self.certificates_needed_from().filter(|_| prunes) else { return 0..0 };
+        let old = self.0.headers.old_certified_epochs();
+        old.start.max(from)..old.end
+    }
+
+    pub(super) fn needs_keepers_word(&self) -> bool {
+        !self.bodies_awaiting_keepers().is_empty()
+            || !self.certificates_awaiting_keepers().is_empty()
     }
 
     /// How many epochs wait for a peer that keeps them for good.
     pub fn epochs_without_keeper(&self) -> u64 {
-        let pruning = self.0.pruning.lock();
-        match pruning.retention.map(|it| it.keeper) {
-            Some(Custodian::Peer) => {
-                pruning.waiting.epochs().iter().map(|it| it.end - it.start).sum()
-            }
-            _ => 0,
-        }
+        let promised = self.0.pruning.lock().promised.all();
+        let mut epochs = without(self.bodies_awaiting_keepers(), promised.iter());
+        epochs.extend(Some(self.certificates_awaiting_keepers()).filter(|it| !it.is_empty()));
+        epochs.iter().map(|it| it.end - it.start).sum()
     }
 
     pub(super) fn applied_retention(&self) -> Option<Retention> {
@@ -88,12 +153,13 @@ impl ChainStore {
 
     /// The epochs that wait for a keeper, and of which `kept` has all that this store holds.
     pub(super) fn due_and_kept(&self, kept: &Stock) -> RangeSet<u64> {
-        if self.epochs_without_keeper() == 0 {
-            return RangeSet::new();
+        let awaiting = self.bodies_awaiting_keepers();
+        if awaiting.is_empty() {
+            return awaiting;
         }
         let Stock { bodies, signed } = self.0.bodies.stock();
         let only_here = &without(bodies, kept.bodies.iter()) | &without(signed, kept.signed.iter());
-        without(self.due().epochs(), self.epochs_of(&only_here).iter())
+        without(awaiting, self.epochs_of(&only_here).iter())
     }
 
     /// The epochs that have any of `heights`.
@@ -172,7 +238,7 @@ impl ChainStore {
     pub fn maintain(&self, retention: Retention) -> io::Result<bool> {
         let Parts { epochs, headers, bodies, snapshots, index, .. } = &*self.0;
         if !retention.keep_certificates {
-            headers.prune_certificates()?;
+            headers.prune_certificates(self.certificates_needed_from().unwrap_or(u64::MAX))?;
         }
         snapshots.prune()?;
         self.0.increments.keep_newest_above(snapshots.heights().pop().unwrap_or_default())?;
@@ -185,6 +251,7 @@ impl ChainStore {
         bodies.remove(&(&due.bodies & &released), take_release)?;
         index.prune(epochs.start(self.first_kept_epoch(retention.body_blocks)), &bodies.held())?;
         self.read_back_some();
+        self.scrub(Instant::now());
         let is_pruning =
             self.0.signatures.advance(bodies, &due.signatures, &released, take_release)?;
         let is_indexing = self.0.references.maintain()? | index.advance(bodies)?;

@@ -101,6 +101,11 @@ impl Log {
         Ok(entries)
     }
 
+    pub fn read_back(&self, segment: u64) {
+        let end = self.end.read().tree.size().min((segment + 1) * SEGMENT_PAGES);
+        (segment * SEGMENT_PAGES..end).try_for_each(|page| self.pages.read_back(page)).ok();
+    }
+
     /// Has the system fetch an entry in the background.
     pub fn read_ahead(&self, index: u64) {
         self.pages.read_ahead(index / LOG_PAGE_ENTRIES);

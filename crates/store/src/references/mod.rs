@@ -67,6 +67,11 @@ impl References {
         self.index.size() > first
     }
 
+    /// Reads all of a segment, which notes any damage.
+    pub(crate) fn read_back(&self, segment: u64) {
+        self.log.read_back(segment);
+    }
+
     /// Does a bounded step of upkeep, and says whether more may be waiting.
     pub fn maintain(&self) -> io::Result<bool> {
         self.log.sync_if_due()?;

@@ -83,6 +83,13 @@ impl Pages {
         self.frame(page, page_start(page), PAGE_BYTES)
     }
 
+    /// Reads a page, and the roots that follow it.
+    pub fn read_back(&self, page: u64) -> io::Result<()> {
+        let mut subtrees =
+            (0..=page.trailing_ones()).map(|level| page + 1 - (1 << level)..page + 1);
+        self.page(page).and_then(|_| subtrees.try_for_each(|pages| self.root(pages).map(drop)))
+    }
+
     pub fn read_ahead(&self, page: u64) {
         cache::read_ahead(&self.file, page_start(page)..page_start(page + 1));
     }

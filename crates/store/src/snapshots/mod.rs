@@ -115,10 +115,23 @@ impl Snapshots {
 
     /// A part with all of its keys.
     pub fn part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
+        self.note_use(height);
         self.read(height, index, |part| match &self.keys {
             Some(keys) => keys.store.expand(part),
             None => Ok(part),
         })
+    }
+
+    /// A part as it was stored. Reading it so does not keep an old snapshot from being pruned.
+    pub fn stored_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
+        self.read(height, index, Ok)
+    }
+
+    fn note_use(&self, height: Height) {
+        self.finished
+            .lock()
+            .entry(height)
+            .and_modify(|last_read| *last_read = Some(Instant::now()));
     }
 
     fn read(
@@ -127,9 +140,8 @@ impl Snapshots {
         index: u32,
         finish: impl FnOnce(Vec<u8>) -> io::Result<Vec<u8>>,
     ) -> io::Result<Option<Vec<u8>>> {
-        match self.finished.lock().get_mut(&height) {
-            Some(last_read) => *last_read = Some(Instant::now()),
-            None => return Ok(None),
+        if !self.finished.lock().contains_key(&height) {
+            return Ok(None);
         }
         let read = self.place(height, index).and_then(|place| match place {
             // It was whole before it got its name, so no crash explains that.
@@ -161,7 +173,8 @@ impl Snapshots {
             older.for_each(|it| cache::evict_file(&self.files.folder.path(it.0)));
         }
         self.place(height, index.saturating_add(PARTS_AHEAD))?.inspect(Place::read_ahead);
-        let part = self.read(height, index, Ok)?;
+        self.note_use(height);
+        let part = self.stored_part(height, index)?;
         self.place(height, index)?.filter(|_| self.is_own(height)).inspect(Place::evict_up_to_here);
         Ok(part)
     }

@@ -10,6 +10,7 @@ mod index;
 mod record;
 mod references;
 mod retention;
+mod scrub;
 mod signatures;
 mod staging;
 mod support;

@@ -28,7 +28,7 @@ fn entry(index: u64) -> LogEntry {
     }
 }
 
-fn entries(indexes: Range<u64>) -> Vec<LogEntry> {
+pub fn entries(indexes: Range<u64>) -> Vec<LogEntry> {
     indexes.map(entry).collect()
 }
 

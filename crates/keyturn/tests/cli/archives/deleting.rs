@@ -93,11 +93,7 @@ fn with_no_archive_a_node_prunes_only_once_a_peer_keeps_all_for_good() {
     follower(&sandbox, &net, "pruner", |config| config.retention.body_blocks = Some(1_000_000));
     follower(&sandbox, &net, "stripper", |config| config.retention.signature_blocks = Some(1));
     let keeper = follower(&sandbox, &net, "keeper", |_| ());
-    let list = |names: &[&str]| {
-        let address = |name: &&str| Home::new(sandbox.path(name)).config().unwrap().p2p.into();
-        let keepers = names.iter().map(address).collect();
-        net.home(0).write_config(&Config { keepers, ..net.home(0).config().unwrap() }).unwrap();
-    };
+    let list = |names: &[&str]| name_keepers(&sandbox, &net, names);
     // The keeper is linked too, but as a stranger.
     list(&["pruner", "stripper"]);
     wait_blocks(&net, 0, 40);
@@ -150,7 +146,10 @@ fn a_node_whose_archive_is_gone_lets_no_peer_prune() {
 }
 
 /// Node 0 has no archive, and epochs that it would prune. Its only peer is a stranger so far.
-fn beside_a_keeper(sandbox: &Sandbox, change: impl FnOnce(&mut Config)) -> (Localnet, Node, Value) {
+pub fn beside_a_keeper(
+    sandbox: &Sandbox,
+    change: impl FnOnce(&mut Config),
+) -> (Localnet, Node, Value) {
     let net = sandbox.network(&Init { archive: None, ..pruning(1, directory(sandbox)) });
     restart_with(sandbox, &net, |config| config.retention.discard_last_copy = false);
     let keeper = follower(sandbox, &net, "keeper", change);
@@ -161,7 +160,12 @@ fn beside_a_keeper(sandbox: &Sandbox, change: impl FnOnce(&mut Config)) -> (Loca
 }
 
 fn rely_on_the_keeper(sandbox: &Sandbox, net: &Localnet) {
-    let keepers = vec![Home::new(sandbox.path("keeper")).config().unwrap().p2p.into()];
+    name_keepers(sandbox, net, &["keeper"]);
+}
+
+pub fn name_keepers(sandbox: &Sandbox, net: &Localnet, names: &[&str]) {
+    let address = |name: &&str| Home::new(sandbox.path(name)).config().unwrap().p2p.into();
+    let keepers = names.iter().map(address).collect();
     net.home(0).write_config(&Config { keepers, ..net.home(0).config().unwrap() }).unwrap();
 }
 

@@ -9,6 +9,7 @@ mod certificates;
 mod fetcher;
 mod fork;
 mod headers;
+mod keepers;
 mod log;
 mod mend;
 mod past;

@@ -16,6 +16,7 @@ use std::time::Duration;
 use keyturn_chain::Height;
 use keyturn_storage::Stock;
 
+use super::keepers::Word;
 use crate::Peer;
 use crate::sync::{Ask, Holdings, MAX_ITEMS, Request};
 
@@ -59,6 +60,7 @@ pub(super) struct Source {
     /// Its last answer to [`Ask::Stock`], which earlier releases never give.
     pub stock: Option<Stock>,
     pub stock_asked_at: Option<Duration>,
+    pub word: Word,
     doubted_until: Duration,
     paused_until: Duration,
     pause: Duration,
@@ -293,6 +295,15 @@ impl Peers {
     pub fn ask_aside(&mut self, peer: Peer, ask: Ask) {
         assert!(is_aside(&ask));
         self.send(peer, ask, false);
+    }
+
+    /// Asks just this peer.
+    pub fn ask_of(&mut self, peer: Peer, ask: Ask) {
+        self.send(peer, ask, false);
+    }
+
+    pub fn word_of(&mut self, peer: Peer) -> Option<&mut Word> {
+        self.sources.get_mut(&peer).map(|source| &mut source.word)
     }
 
     pub fn note_stock(&mut self, peer: Peer, stock: Stock) {

@@ -7,7 +7,7 @@ use super::{Fetcher, is_ahead, unless_mendable};
 use crate::Peer;
 use crate::executor::fetch::headers::Headers;
 use crate::executor::fetch::peers::{Flight, Worth};
-use crate::executor::fetch::{fork, mend, stocks};
+use crate::executor::fetch::{fork, keepers, mend};
 use crate::executor::{AppliedState, Chain, Failure, Stop};
 use crate::sync::{Ask, Copies, Piece, Reply, Response};
 
@@ -107,13 +107,13 @@ impl Fetcher {
                 pieces,
             ),
             (Ask::Stock, Reply::Stock { held, kept_for_good }) => {
-                let prunable = chain.storage.prunable_beside(&kept_for_good);
-                stocks::ask_for_promise(&mut self.peers, peer, &prunable);
+                keepers::ask(chain, &mut self.peers, peer, &kept_for_good);
                 self.peers.note_stock(peer, held);
                 Ok(Worth::Stale)
             }
-            (Ask::Promise { .. }, Reply::Promise(promised)) => {
-                chain.storage.note_promised(&promised, now - flight.sent_at);
+            (Ask::Promise { first, count }, Reply::Promise(kept)) => {
+                let parts = (&*chain, &mut self.peers);
+                keepers::on_promise(parts, (peer, flight.sent_at), (first, count), kept);
                 Ok(Worth::Stale)
             }
             (Ask::Part { height: Height::GENESIS, index }, Reply::Part(part))
@@ -128,6 +128,9 @@ impl Fetcher {
                 self.log.on_segment((number, size), segment)
             }
             (Ask::Certificate { height }, Reply::Certificate(certificate)) => {
+                if self.peers.word_of(peer).is_some_and(|word| word.awaits_seal(height)) {
+                    keepers::on_seal((chain, &mut self.peers), (peer, height), &certificate)?;
+                }
                 self.bodies.lacking.on_certificate(chain, height, certificate)
             }
             _ => Err(Rejection::Malformed("it answers another question".to_owned()).into()),

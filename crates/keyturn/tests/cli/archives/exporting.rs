@@ -1,0 +1,67 @@
+//! What an export adds to an archive, and what it leaves alone.
+
+use keyturn_api::{Encoded, Handovers};
+use keyturn_chain::{Committee, Handover, Roster};
+
+use super::*;
+use crate::relay::{Fault, Relay};
+use crate::support::before_version_4;
+
+const EXPORT: &str = "export --archive copy --node";
+
+/// A network that has had a change of committee, its node's URL, and the last height before that change.
+fn after_a_handover(sandbox: &Sandbox) -> (Localnet, String, u64) {
+    let net = sandbox.network(&quick(1));
+    sandbox.ok("localnet migrate --dir net --suite hybrid");
+    let first = sandbox.ok("light")["eras"][1]["from_height"].as_u64().unwrap();
+    let url = net.network.validators[0].api.clone();
+    (net, url, first - 1)
+}
+
+#[test]
+fn an_export_from_a_lying_node_replaces_no_intact_object() {
+    let sandbox = Sandbox::new();
+    let (_net, url, _) = after_a_handover(&sandbox);
+    sandbox.ok(&format!("{EXPORT} {url}"));
+    let manifests = fs::read_dir(sandbox.path("copy/manifests")).unwrap();
+    let read = |path| (fs::read(&path).unwrap(), path);
+    let good = Vec::from_iter(manifests.map(|it| read(it.unwrap().path())));
+    // With another committee for that height, the export takes all handovers again.
+    let doubting =
+        Relay::new(&url, "next-committee", Fault::Instead(paths::fill(paths::NEXT_COMMITTEE, 1)));
+    let lie = Fault::binary::<Handovers>(|page| {
+        for Encoded(Handover { committee, .. }) in &mut page.handovers {
+            *committee = Committee::new(Roster { number: 7, ..Roster::clone(committee) });
+        }
+    });
+    let liar = Relay::new(&doubting.url, "handovers", lie);
+    let status = sandbox.run(&format!("{EXPORT} {}", liar.url)).0;
+    for (bytes, path) in good {
+        assert!(fs::read(&path).unwrap() == bytes, "{path:?} was replaced");
+    }
+    assert_ne!(status, 0);
+    sandbox.ok(&format!("{AUDIT} --archive copy"));
+}
+
+#[test]
+fn an_export_that_ends_at_a_change_of_committee_restores_whole() {
+    let sandbox = Sandbox::new();
+    let (_net, url, last) = after_a_handover(&sandbox);
+    sandbox.ok(&format!("{EXPORT} {url} --to {last}"));
+    sandbox.ok("init --home new --genesis net/genesis.json");
+    let restored = sandbox.ok("restore --home new --archive copy");
+    assert_eq!((&restored["height"], &restored["left_out"]), (&json!(last), &json!(0)));
+}
+
+/// An export of that release takes this lock, and would cut a file off at a damaged frame.
+#[test]
+fn a_node_keeps_release_0_2_out_of_a_directory_in_the_old_layout() {
+    let sandbox = Sandbox::new();
+    let init = Init { archive: Some(directory(&sandbox)), ..quick(1) };
+    let net = sandbox.network(&before_version_4(init));
+    await_status(&net.node(0).unwrap(), "it uploads", |now| now.archived > Some(Height(20)));
+    let is_free = || fs::File::open(sandbox.path("history")).unwrap().try_lock().is_ok();
+    assert!(is_free());
+    restart_with(&sandbox, &net, |_| fs::create_dir(sandbox.path("history/bodies")).unwrap());
+    until("the node locks it", || !is_free());
+}

@@ -1,0 +1,93 @@
+//! Whose word lets a node prune.
+
+use super::deleting::{beside_a_keeper, name_keepers};
+use super::*;
+
+fn first_body(net: &Localnet) -> Height {
+    await_status(&net.node(0).unwrap(), "it answers", |_| true).earliest.local_bodies
+}
+
+/// A node asks its keepers once a second, and this lasts for several.
+fn wait_for_many_answers(net: &Localnet) {
+    wait_blocks(net, 0, 5_000 / u64::from(net.genesis().unwrap().block_ms));
+}
+
+#[test]
+fn a_keeper_of_another_history_lets_nobody_prune() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { archive: None, ..pruning(1, directory(&sandbox)) });
+    let node = net.node(0).unwrap();
+    let rotate = || {
+        sandbox.ok("key rotate --home net/node0 --scheme ed25519");
+        await_status(&node, "the key takes effect", |now| now.committee == 1).height
+    };
+    restart_with(&sandbox, &net, |config| config.retention.discard_last_copy = false);
+    restart_with(&sandbox, &net, |_| sandbox.snapshot("net/node0", "old"));
+    let keeper = follower(&sandbox, &net, "keeper", |_| ());
+    let parted = rotate();
+    await_status(&keeper, "it has the first history", |now| now.height > parted + 30);
+    stop_home(&sandbox, "keeper");
+    restart_with(&sandbox, &net, |_| {
+        fs::remove_dir_all(sandbox.path("net/node0")).unwrap();
+        sandbox.snapshot("old", "net/node0");
+    });
+    sandbox.forget_anchors();
+    rotate();
+    await_status(&node, "the second history is longer", |now| now.height > parted + 80);
+    load_until_a_snapshot(&sandbox, &net);
+
+    name_keepers(&sandbox, &net, &["keeper"]);
+    await_status(&start_home(&sandbox, &net, "keeper").1, "it is up", |now| now.height > parted);
+    wait_for_many_answers(&net);
+    let file = format!("bodies/{:012}.bodies", parted.0 / 10 + 1);
+    assert!(net.home(0).data_dir().join(file).exists(), "the last copy is gone");
+}
+
+#[test]
+fn a_node_that_names_two_keepers_prunes_only_what_both_have() {
+    let sandbox = Sandbox::new();
+    let (net, _, paid) = beside_a_keeper(&sandbox, |_| ());
+    new_home(&sandbox, "second", &[net.network.validators[0].p2p.clone()], "");
+    name_keepers(&sandbox, &net, &["keeper", "second"]);
+    wait_for_many_answers(&net);
+    assert_eq!(first_body(&net), Height(1));
+    start_home(&sandbox, &net, "second");
+    await_pruning(&net.node(0).unwrap(), height_of(&paid));
+}
+
+#[test]
+fn a_node_with_an_archive_and_a_keeper_prunes_only_what_both_have() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&pruning(1, directory(&sandbox)));
+    let node = net.node(0).unwrap();
+    new_home(&sandbox, "keeper", &[net.network.validators[0].p2p.clone()], "");
+    name_keepers(&sandbox, &net, &["keeper"]);
+    restart_with(&sandbox, &net, |_| ());
+    await_status(&node, "it uploads", |now| now.archived > Some(Height(60)));
+    load_until_a_snapshot(&sandbox, &net);
+    wait_for_many_answers(&net);
+    assert_eq!(first_body(&net), Height(1));
+    start_home(&sandbox, &net, "keeper");
+    await_pruning(&node, Height(30));
+}
+
+#[test]
+fn certificates_stay_until_their_keeper_is_back_and_has_them() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.stopped_network(&quick(1));
+    new_home(&sandbox, "keeper", &[net.network.validators[0].p2p.clone()], "");
+    let home = Home::new(sandbox.path("keeper"));
+    let mut config = home.config().unwrap();
+    config.retention.keep_certificates = true;
+    home.write_config(&config).unwrap();
+    name_keepers(&sandbox, &net, &["keeper"]);
+    block_on(net.up()).unwrap();
+    wait_blocks(&net, 0, 60);
+
+    let keeper = start_home(&sandbox, &net, "keeper").1;
+    let first_file = net.home(0).data_dir().join("certificates/000000000004.certificates");
+    until("the node drops them", || !first_file.exists());
+    await_status(&keeper, "it has caught up", |now| now.caught_up && now.height > Height(60));
+    let audit = "audit --genesis net/genesis.json --depth certificates --to 49";
+    sandbox.ok(&format!("{audit} --node {}", keeper.url()));
+}
