@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use keyturn_chain::{Height, Occupant, Round, Schedule, Statement, ValidatorId, Vote};
+use keyturn_chain::{Checkpoint, Height, Occupant, Round, Schedule, Statement, ValidatorId, Vote};
 use keyturn_crypto::{Hash, Scheme};
 
 use crate::{
@@ -61,6 +61,10 @@ pub enum Input {
     Open(Height, Arc<Schedule>, Option<Occupant>),
     /// The node has verified a committee that begins at this height, above the open one.
     LaterCommittee(Height),
+    /// The node has verified that this block is committed at the open height.
+    Decided(Checkpoint),
+    /// The verified certificate of the last block has this vote of its validator.
+    CertifiedVote(Vote),
     /// A certificate that this node has built or received.
     Certificate(Certified),
     /// A certificate from this node's own signing record.

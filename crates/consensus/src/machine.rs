@@ -79,6 +79,15 @@ impl Core {
                     self.keys = Err(Standing::MissingKey(open.committee().suite.schemes()[0]));
                 }
             }
+            (Input::Decided(block), Some(open)) => {
+                open.decided = open.decided.or((block.height == open.height).then_some(block.hash));
+            }
+            (Input::CertifiedVote(vote), Some(open)) => {
+                self.restart.on_certified_vote(
+                    vote,
+                    &mut Scene { open, own: &mut self.own, actions: &mut actions },
+                );
+            }
             (Input::Certificate(held), Some(open)) => {
                 open.on_certificate(held, false, &mut actions)
             }
@@ -126,8 +135,9 @@ impl Core {
         let warrant = self.warrant().expect("a voter has a warrant");
         let open = self.open.as_mut().expect("a voter has an open height");
         open.take_part(&self.own, actions);
-        for statement in self.own.take_due(warrant).into_iter().chain(open.commits()).chain(wanted)
-        {
+        let mut due = [self.own.take_due(warrant), open.commits(), wanted].concat();
+        due.retain(|statement| !open.contradicts(statement));
+        for statement in due {
             // Rules 2 to 4: one prepare a round, and only the first of commit and skip.
             if self.own.allows(&statement) {
                 self.own.on_asked(statement);
@@ -270,6 +280,11 @@ impl Core {
     /// Whether it may sign a justified proposal in the current round.
     pub fn may_propose(&self) -> bool {
         self.is_voting() && !self.has_signed(|ballot| matches!(ballot, Ballot::Propose { .. }))
+    }
+
+    /// Whether a verified header names the open height's block, so that no new one may be proposed.
+    pub fn is_decided(&self) -> bool {
+        self.open.as_ref().is_some_and(|open| open.decided.is_some())
     }
 
     /// What it could propose now besides a new block, the best first.

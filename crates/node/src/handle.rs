@@ -11,6 +11,7 @@ use keyturn_ledger::Bundle;
 use keyturn_mesh::Board;
 use keyturn_protocol::executor::{Committed, Reached, Shared};
 use keyturn_protocol::{Attendance, Event, Input, Status};
+use keyturn_storage::ChainReader;
 use keyturn_store::ChainStore;
 use parking_lot::RwLock;
 use tokio::sync::{broadcast, watch};
@@ -79,7 +80,10 @@ impl Handle {
     pub(crate) fn resume_if_asked(&self) {
         let Reached { height, hash, .. } = *self.reached.read();
         let last = Checkpoint { height, hash };
-        if self.home.take_resume_request(last) {
+        let headers = self.store.extent().headers;
+        if headers > height {
+            tracing::warn!("it is not resumed, since it has verified blocks up to {headers}");
+        } else if self.home.take_resume_request(last) {
             tracing::warn!(at = %last, "the operator asks to resume");
             self.inbox.push(Command::Input(Input::Resume));
         } else {

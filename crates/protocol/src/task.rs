@@ -128,6 +128,10 @@ pub enum Done {
     Advanced(Arc<Tip>),
     /// Sync has stored a committee that begins at this height, beyond the one after the tip.
     LaterCommittee(Height),
+    /// The header of the open height is stored already, and is of this block.
+    Decided(keyturn_chain::Checkpoint),
+    /// This process took no part in the tip's block, whose certificate has this vote of its validator.
+    CertifiedVote(keyturn_chain::Vote),
     /// Sync has stored the header of the open height with this certificate, and has no body for it.
     Certified(Arc<Verified<Certificate>>),
     /// A control message that the node signed by itself, for its lane.

@@ -11,7 +11,7 @@ mod survey;
 mod tenancy;
 mod vacancy;
 
-use keyturn_chain::{Height, Member, Occupant, SeatId, ValidatorId};
+use keyturn_chain::{Height, Member, Occupant, SeatId, ValidatorId, Vote};
 use keyturn_crypto::{Hash, Rule};
 
 pub use self::answer::{Answer, Inquiry, Report, VerifiedAnswer};
@@ -111,6 +111,16 @@ impl Regime {
         }
     }
 
+    /// Rule R2.
+    fn on_shown(&mut self, vote: Vote, from: Height, found: &mut Findings, scene: &mut Scene<'_>) {
+        let is_lacking = found.survey.on_shown((&vote, from), scene.open, scene.own);
+        match self {
+            _ if !is_lacking => {}
+            Self::Vacant(vacancy) => vacancy.on_lacking(vote, found, scene),
+            Self::Named(tenancy) => tenancy.on_lacking(vote, found, scene),
+        }
+    }
+
     fn doubt(&mut self, found: &mut Findings, scene: &mut Scene<'_>) {
         match self {
             Self::Vacant(vacancy) => vacancy.doubt(found, scene),
@@ -163,11 +173,14 @@ impl Restart {
             (Regime::Named(tenancy), Some(occupant)) if !has_new_keys => {
                 let title = found.title(occupant.id);
                 tenancy.on(Event::Opened);
-                tenancy.on_named(occupant, title);
-                if handed_over.is_some() {
-                    tenancy.on(Event::NewCommittee(title));
+                match handed_over {
+                    Some(_) => tenancy.on_handed_over(occupant, title),
+                    None => tenancy.on_named(occupant, title),
                 }
             }
+            // Its operator's word was for this id, whatever the keys.
+            (Regime::Named(tenancy), Some(occupant))
+                if tenancy.warrant() == Some(Warrant::Adopted(occupant.id)) => {}
             (regime, Some(occupant)) => {
                 let stage = match regime.is_overruled() {
                     true => Stage::Adopted.after(Event::Named(found.title(occupant.id))),
@@ -254,16 +267,19 @@ impl Restart {
                 return;
             }
         } else if bears_on_it {
-            for vote in shown {
-                let is_lacking = found.survey.on_shown(&vote, scene.open, scene.own);
-                match regime {
-                    _ if !is_lacking => {}
-                    Regime::Vacant(vacancy) => vacancy.on_lacking(vote, found, scene),
-                    Regime::Named(tenancy) => tenancy.on_lacking(vote, found, scene),
-                }
-            }
+            shown
+                .into_iter()
+                .for_each(|vote| regime.on_shown(vote, report.open_height, found, scene));
         }
         found.survey.keep(report);
+    }
+
+    /// Peers that have restarted have no votes to show, but the last certificate has those of a quorum.
+    pub fn on_certified_vote(&mut self, vote: Vote, scene: &mut Scene<'_>) {
+        let open = scene.open.height;
+        if self.found.is_seated() && !self.is_superseded(open) && self.warrant(open).is_none() {
+            self.regime.on_shown(vote, open, &mut self.found, scene);
+        }
     }
 
     /// Draws the conclusions from the answers so far.

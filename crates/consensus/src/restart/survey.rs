@@ -98,16 +98,27 @@ impl Survey {
     }
 
     /// Rule R2: notes a shown vote of this validator, and returns whether the record wrongly lacks it.
-    pub fn on_shown(&mut self, vote: &Vote, open: &OpenHeight, own: &OwnVotes) -> bool {
+    /// Whoever shows it is at the height `from`.
+    pub fn on_shown(
+        &mut self,
+        (vote, from): (&Vote, Height),
+        open: &OpenHeight,
+        own: &OwnVotes,
+    ) -> bool {
         let height = vote.statement.height;
         // This node does not know the committees beyond, so it verified the vote under the wrong one.
         let is_last = open.schedule.epochs().is_last(open.height);
         if height > if is_last { open.height } else { open.height.next() } {
             return false;
         }
-        self.last_shown = self.last_shown.max(Some(height));
+        if height + SILENT_HEIGHTS >= from {
+            self.last_shown = self.last_shown.max(Some(height));
+        }
         // The record has forgotten what is below its floor, and anyone can replay that.
-        let is_current = height >= own.floor() && height >= open.committee().first_height;
+        // Keys that have been replaced may be in anyone's hands.
+        let keys_at = |at| Some(&open.schedule.signers_at(at).ok()?.member(vote.signer)?.keys);
+        let is_current = height >= own.floor()
+            && (height >= open.committee().first_height || keys_at(height) == keys_at(open.height));
         // Only another statement counts: whoever breaks one scheme can sign its half anew.
         is_current && !own.contains(&vote.statement)
     }

@@ -40,6 +40,16 @@ impl Tenancy {
         }
     }
 
+    /// A handover may install the id of a process that accepted it and has died since. So a holder that
+    /// loses its seat there watches for that one's votes, and does not stop by rule S7.
+    pub fn on_handed_over(&mut self, occupant: Occupant, title: Title) {
+        if self.holds() {
+            *self = Self::new(occupant, Stage::first(title));
+        }
+        self.on_named(occupant, title);
+        self.on(Event::NewCommittee(title));
+    }
+
     /// Rule S3.
     pub fn doubt(&mut self, found: &mut Findings, scene: &mut Scene<'_>) {
         found.doubt(self.is_strange(), scene);

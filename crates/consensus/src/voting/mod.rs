@@ -28,6 +28,8 @@ pub struct OpenHeight {
     unstored: Vec<Certified>,
     /// The first proposal of each round that is not over, until it has been answered.
     proposals: BTreeMap<Round, Proposal>,
+    /// The block that a verified header shows to be committed here already.
+    pub decided: Option<Hash>,
 }
 
 impl OpenHeight {
@@ -39,6 +41,7 @@ impl OpenHeight {
             certificates: Certificates::default(),
             unstored: Vec::new(),
             proposals: BTreeMap::new(),
+            decided: None,
         }
     }
 
@@ -108,7 +111,7 @@ impl OpenHeight {
         let unrivalled = self.uncertified_commits(own).chain(held.unrivalled().rev());
         let earlier = held.prepared().rev().chain(unrivalled.filter(move |_| !may_be_new));
         let again = earlier.map(move |(at, block)| Proposal { round, block, prepared: Some(at) });
-        again.filter(|it| held.justify(*it))
+        again.filter(|it| held.justify(*it) && self.decided.is_none_or(|block| block == it.block))
     }
 
     /// Rule 2: prepare the current round's proposal, if it is justified and of this `valid` block.
@@ -151,6 +154,17 @@ impl OpenHeight {
             }
             _ => None,
         })
+    }
+
+    /// Whether `statement` is for another block than the committed one. Only validators that have
+    /// forgotten their votes can bring that about.
+    pub fn contradicts(&self, statement: &Statement) -> bool {
+        match statement.ballot {
+            Ballot::Propose { block, .. } | Ballot::Prepare(block) | Ballot::Commit(block) => {
+                statement.height == self.height && self.decided.is_some_and(|it| it != block)
+            }
+            Ballot::Skip => false,
+        }
     }
 
     fn statement(&self, round: Round, ballot: Ballot) -> Statement {

@@ -2,7 +2,9 @@
 
 use std::path::PathBuf;
 
+use keyturn_chain::Height;
 use keyturn_node::{Home, HomeError};
+use keyturn_store::ChainStore;
 use serde_json::json;
 
 use super::logs::Logs;
@@ -17,6 +19,9 @@ pub struct Run {
     /// Do not run the node, but let its next start delete what config.toml no longer keeps
     #[arg(long)]
     accept_retention: bool,
+    /// Do not run the node, but make HEIGHT its last block. Later blocks are then replaced, and their payments undone
+    #[arg(long, value_name = "HEIGHT", conflicts_with = "accept_retention")]
+    give_up_above: Option<u64>,
     #[command(flatten)]
     logs: Logs,
 }
@@ -28,6 +33,9 @@ impl Run {
             let text = "From its next start, the node keeps only what config.toml says";
             return Ok(Report::new(&json!({"retention": retention}), text));
         }
+        if let Some(last) = self.give_up_above {
+            return give_up_above(&Home::new(self.home), Height(last)).code(BAD_INPUT);
+        }
         self.logs.start()?;
         keep_freed_memory();
         match keyturn_node::run(&Home::new(self.home)) {
@@ -36,6 +44,13 @@ impl Run {
             Err(error) => Err(error),
         }
     }
+}
+
+fn give_up_above(home: &Home, last: Height) -> Result<Report> {
+    let (genesis, _lock) = (home.genesis()?, home.lock()?);
+    let aside = ChainStore::give_up_above(home.dir(), &home.data_dir(), &genesis, last)?;
+    let text = format!("The chain ends at block {last}. The rest is in {}", aside.display());
+    Ok(Report::new(&json!({"height": last, "set_aside": aside.display().to_string()}), text))
 }
 
 /// Every block frees megabytes that the next one needs again, and on a virtual machine a page that

@@ -87,7 +87,7 @@ impl Command {
                 let destination = Destination::new(&out)?;
                 destination.write(&keeper.with_record(|data| SigningRecord::send(data, to))?)?;
                 let text = "The record is void here. Give the file to `record receive`";
-                return Ok(Report::new(&json!({"out": out}), text));
+                return Ok(Report::new(&json!({"out": out.display().to_string()}), text));
             }
             Self::Receive { keeper, file } => {
                 let parcel = files::read(&file).code(BAD_INPUT)?;

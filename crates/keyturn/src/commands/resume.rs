@@ -95,6 +95,7 @@ async fn resume(
         _ => Ok(()),
     };
     if was_held {
+        require_all_blocks(&status)?;
         require_not_behind(&status)?;
         if let Some(trouble) = &status.archive_trouble {
             progress(format_args!("warning: its archive is in trouble: {trouble}"));
@@ -104,6 +105,10 @@ async fn resume(
             Some(at) => require_last_block(&status, at?)?,
             None => require_no_later_block(&node.get(paths::NETWORK, &()).await?)?,
         }
+        progress(
+            "If this validator has run on another machine or disk, delete the signing.record there \
+             before that ever starts again. It could vote in this halt too, and fork the chain",
+        );
         *request = Some(home.request_resume(shown)?);
     } else if let Some(reason) = status.reason.as_deref().filter(|it| is_on_its_way(it)) {
         progress(format_args!("The node is not held back but {reason:?}. Waiting until it votes"));
@@ -136,6 +141,22 @@ fn parse_block(text: &str) -> std::result::Result<Checkpoint, &'static str> {
     }
 }
 
+/// For a node whose headers are ahead of its state.
+pub(super) fn lacked_blocks(Status { height, headers, .. }: &Status) -> String {
+    format!(
+        "The node has verified that blocks up to {headers} are committed, and holds them only up to \
+         {height}, so it cannot be resumed. Let it fetch them from a peer, or restore them. If they \
+         are gone for good, see `keyturn node --give-up-above`"
+    )
+}
+
+fn require_all_blocks(status: &Status) -> Result<()> {
+    match status.headers > status.height {
+        true => Err(failure("refused", lacked_blocks(status))),
+        false => Ok(()),
+    }
+}
+
 fn last_block(status: &Status) -> Checkpoint {
     Checkpoint { height: status.height, hash: status.hash }
 }
@@ -150,7 +171,7 @@ fn require_last_block(status: &Status, expected: Checkpoint) -> Result<()> {
 }
 
 /// Every quorum includes one of any validators that weigh over a third. So if that many vote here, no
-/// block can be replaced that the others have committed. And a node that answers would have sent its blocks.
+/// block can be replaced that the others have committed. And a node that answers would have sent its headers.
 fn require_no_later_block(network: &NetworkStatus) -> Result<()> {
     let is_unheard =
         |reason| matches!(reason, Absence::NoLink | Absence::Silent | Absence::SlowDisk);

@@ -106,7 +106,9 @@ impl Seen {
                 writeln!(out, "{url} is validator {id}, and does not vote: {why}")?
             }
         }
-        if self.network.halted {
+        if self.network.halted && self.node.headers > self.node.height {
+            writeln!(out, "{}", super::resume::lacked_blocks(&self.node))?;
+        } else if self.network.halted {
             writeln!(out, "Its last block is {}:{}", self.node.height, self.node.hash)?;
         }
         if let Some(archived) = self.node.archived {

@@ -4,15 +4,16 @@ use keyturn_chain::control::Change;
 use keyturn_chain::control::view::Ending;
 use keyturn_chain::{Height, Trust, ValidatorId};
 use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
-use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Setup, Simulation};
+use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Simulation};
 use keyturn_protocol::Standing;
 use keyturn_storage::{ChainReader, Proofs};
 
-use crate::{running, seconds};
+use super::{running, setup};
+use crate::seconds;
 
 #[test]
 fn activation_waits_for_a_quorum_of_keys() {
-    let mut network = Simulation::new(Seed(1), 9);
+    let mut network = Simulation::with(Seed(1), setup(9));
     network.register_keys(0..6, Scheme::ML_DSA_65);
     network.schedule(Suite::HYBRID, Height(40));
     network.run_until(Height(50));
@@ -25,7 +26,7 @@ fn activation_waits_for_a_quorum_of_keys() {
 
 #[test]
 fn a_cancelled_proposal_frees_the_slot_and_only_its_successor_activates() {
-    let mut network = Simulation::new(Seed(1), 4);
+    let mut network = Simulation::with(Seed(1), setup(4));
     network.register_keys(0..4, Scheme::ML_DSA_65);
     network.schedule(Suite::HYBRID, Height(40));
     network.run_until(Height(15));
@@ -103,7 +104,7 @@ fn running_restarted_and_new_nodes_derive_one_committee_around_the_cut_off() {
 #[test]
 fn stale_addresses_and_skewed_clocks_do_not_move_either_activation() {
     const DAY_MS: i64 = 86_400_000;
-    let mut network = Simulation::found(Seed(5), Setup::new(10));
+    let mut network = Simulation::found(Seed(5), setup(10));
     network.skew_clock(0, 900_000, -400 * DAY_MS);
     network.skew_clock(1, 1_100_000, 400 * DAY_MS);
     network.skew_clock(2, 1_050_000, DAY_MS);
@@ -156,7 +157,7 @@ fn proposer_voter_syncer_light_client_and_auditor_agree_around_the_activation() 
 
 #[test]
 fn old_builds_stop_where_a_new_version_activates_and_return_once_upgraded() {
-    let mut network = Simulation::found(Seed(7), Setup::new(10));
+    let mut network = Simulation::found(Seed(7), setup(10));
     (0..3).for_each(|node| network.install(node, ProtocolVersion::FIRST));
     network.start(0..10);
     network.set_min_ready(0.67);

@@ -7,9 +7,12 @@ use std::time::Duration;
 use keyturn_chain::{Ballot, Height, Round, ValidatorId};
 use keyturn_crypto::Scheme;
 use keyturn_lab::sim::{Group, Kind, Rule, Seed, Setup, Simulation};
+use keyturn_protocol::sync::{Ask, Request};
 use keyturn_protocol::{Consensus, Message, Report, Standing};
+use keyturn_storage::ChainReader;
 
-use crate::{ALL, is_commit, running, running_with, seconds, tap, vote_in};
+use super::{running, running_with, setup};
+use crate::{ALL, is_commit, seconds, tap, vote_in};
 
 const MOMENT: Duration = Duration::from_millis(200);
 
@@ -68,7 +71,7 @@ fn a_node_that_has_lost_its_keys_repeats_the_votes_in_its_record() {
 /// Returns the open height and that holder, too.
 pub fn with_a_keyless_last_holder() -> (Simulation, Height, usize) {
     let (absent, wiped, holder, active, standby) = (0, 1, 2, 3, 4);
-    let mut network = Simulation::found(Seed(1), Setup { outliers: false, ..Setup::new(4) });
+    let mut network = Simulation::found(Seed(1), Setup { outliers: false, ..setup(4) });
     network.add_standby(active);
     network.start(0..5);
     network.run_until(Height(5));
@@ -104,7 +107,7 @@ fn a_halt_for_a_block_whose_last_holder_has_no_keys_ends_when_they_are_back() {
 
 #[test]
 fn the_mark_of_a_node_that_resumed_a_stall_is_gone_three_blocks_later() {
-    let setup = Setup { epoch_blocks: 100, outliers: false, ..Setup::new(7) };
+    let setup = Setup { epoch_blocks: 100, outliers: false, ..setup(7) };
     let mut network = running_with(1, setup);
     // Its peers do not vote when they first answer, so those answers cannot clear the mark.
     network.kill(0..7);
@@ -164,7 +167,7 @@ fn a_wiped_node_waits_for_a_dead_one_and_then_needs_no_operator() {
 
 #[test]
 fn a_standby_that_lacks_the_blocks_of_a_lone_validator_goes_on_once_the_other_node_is_back() {
-    let mut network = Simulation::found(Seed(1), Setup::new(1));
+    let mut network = Simulation::found(Seed(1), setup(1));
     let (active, standby) = (0, network.add_standby(0));
     network.start(active);
     network.run_until(Height(5));
@@ -199,7 +202,7 @@ fn claim_height(network: &mut Simulation, sent: &RefCell<Vec<Message>>, open_hei
 #[test]
 fn a_standby_that_lags_does_not_let_a_wiped_node_sign_where_it_has_signed() {
     let (liar, laggard, wiped, active, standby) = (0, 1, 2, 3, 4);
-    let setup = Setup { epoch_blocks: 100, outliers: false, ..Setup::new(4) };
+    let setup = Setup { epoch_blocks: 100, outliers: false, ..setup(4) };
     let mut network = Simulation::found(Seed(1), setup);
     network.add_standby(active);
     network.start(0..5);
@@ -253,7 +256,7 @@ fn a_standby_that_lags_does_not_let_a_wiped_node_sign_where_it_has_signed() {
 
 #[test]
 fn a_laggards_answer_does_not_clear_the_mark_of_a_validator_that_is_a_quorum_by_itself() {
-    let mut network = running_with(1, Setup { weights: vec![1, 7], ..Setup::new(2) });
+    let mut network = running_with(1, Setup { weights: vec![1, 7], ..setup(2) });
     network.impose(Rule::lose(1, 0).only(|sent| Kind::of(sent) != Kind::Recovery));
     network.run_until(network.height() + 3);
     network.lose_record(1);
@@ -263,4 +266,35 @@ fn a_laggards_answer_does_not_clear_the_mark_of_a_validator_that_is_a_quorum_by_
     assert!(network.status(1).record_lost);
     network.run_until(network.height() + 3);
     assert!(!network.status(1).record_lost);
+}
+
+#[test]
+fn nodes_that_are_resumed_below_a_verified_header_sign_no_other_block_there() {
+    let mut network = running(1, 4);
+    (1..4).for_each(|node| network.back_up(node));
+    network.run_until(network.height() + 4);
+    network.kill(1..4);
+    (1..4).for_each(|node| network.copy_back(node));
+    network.impose(Rule::lose(ALL, 0).only(|message| {
+        matches!(message, Message::Request(Request { ask: Ask::Part { .. }, .. }))
+    }));
+    network.run_for(seconds(1));
+    network.chain_of(0).prune_bodies(network.height().next());
+    network.start(1..4);
+    let lacks_blocks = |network: &Simulation, node| {
+        network.status(node).standing == Standing::HeldBack
+            && network.chain_of(node).extent().headers > network.status(node).open_height
+    };
+    network.wait_for(|network| (1..4).all(|node| lacks_blocks(network, node)));
+    network.kill(0);
+    // They run as before. The judge would end the run at their first forgetful skip.
+    (1..4).for_each(|node| network.corrupt(node, []));
+    network.overrule(1..4);
+
+    let open = network.status(1).open_height;
+    let committed = network.header_at(open).hash();
+    network.run_while(seconds(20), |network| {
+        let mut signed = (1..4).flat_map(|node| network.signed_by(node, open));
+        !signed.any(|it| matches!(it.ballot, Ballot::Prepare(block) if block != committed))
+    });
 }

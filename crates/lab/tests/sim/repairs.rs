@@ -142,7 +142,9 @@ fn a_wiped_validator_beside_one_restored_peer_is_not_caught_up() {
     network.start(0..2);
     network.run_while(seconds(30), |network| !network.status(0).caught_up);
 
+    // The last certificate has a vote that the restored record lacks.
     network.start(2..4);
+    network.resume_once_held_back(1);
     network.wait_for(|network| network.status(0).caught_up);
     assert!(network.status(0).open_height > Height(30));
 }

@@ -9,7 +9,8 @@ use keyturn_protocol::sync::{Ask, Request};
 use keyturn_protocol::{Consensus, Message, Standing};
 use keyturn_storage::{ChainReader, ChainWriter};
 
-use crate::{ALL, is_commit, running, seconds, skip, tap};
+use super::{running, setup};
+use crate::{ALL, is_commit, seconds, skip, tap};
 
 /// Less than a restarted node waits before it takes the chain to have stalled.
 const BEFORE_THE_STALL: Duration = Duration::from_millis(2500);
@@ -204,7 +205,7 @@ fn a_third_with_lost_records_is_held_back_until_operators_decide() {
 
 #[test]
 fn kills_around_the_disk_write_leave_one_value_signed_under_both_schemes() {
-    let mut network = Simulation::new(Seed(10), 4);
+    let mut network = Simulation::with(Seed(10), setup(4));
     network.register_keys(0..4, Scheme::ML_DSA_65);
     network.schedule(Suite::HYBRID, Height(20));
     network.run_until(Height(20));

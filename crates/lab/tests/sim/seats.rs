@@ -29,6 +29,14 @@ fn is(network: &Simulation, node: usize, standing: Standing) -> bool {
     network.status(node).standing == standing
 }
 
+fn without_notices_of(node: usize) -> Rule {
+    Rule::lose(node, ALL).only(|message| match message {
+        Message::Consensus(Consensus::Batch(batch)) => !batch.controls.is_empty(),
+        Message::Consensus(Consensus::Forward(bundle)) => !bundle.controls.is_empty(),
+        _ => false,
+    })
+}
+
 fn move_away(network: &mut Simulation, node: usize) -> usize {
     network.kill(node);
     let moved = network.copy_home(node);
@@ -262,11 +270,7 @@ fn a_validator_that_the_quorum_needs_moves_into_a_signer_with_no_operator() {
 #[test]
 fn a_validator_whose_claims_are_kept_out_votes_after_twenty_blocks() {
     let mut network = seated(4);
-    network.impose(Rule::lose(3, ALL).only(|message| match message {
-        Message::Consensus(Consensus::Batch(batch)) => !batch.controls.is_empty(),
-        Message::Consensus(Consensus::Forward(bundle)) => !bundle.controls.is_empty(),
-        _ => false,
-    }));
+    network.impose(without_notices_of(3));
     network.kill(3);
     network.start(3);
     let before = network.height();
@@ -373,8 +377,7 @@ fn one_resume_takes_a_wiped_validator_through_an_activation() {
 
 /// The handover gives the seat back to the process that had accepted before the wipe.
 #[test]
-#[should_panic(expected = "m3 stopped for a twin that it lacks")]
-fn known_limit_a_wiped_validator_votes_after_a_rotation_that_its_new_acceptance_has_missed() {
+fn a_wiped_validator_votes_after_a_rotation_that_its_new_acceptance_has_missed() {
     let mut network = about_to_go_hybrid(1);
     network.run_until(ACTIVATION);
     network.register_keys(3, Scheme::ED25519);
@@ -387,4 +390,75 @@ fn known_limit_a_wiped_validator_votes_after_a_rotation_that_its_new_acceptance_
     network.heal();
     network.run_until(ACTIVATION + 25);
     network.wait_until_voting(3);
+}
+
+#[test]
+fn one_resume_outlasts_a_handover_that_replaces_all_keys() {
+    let mut network = seated(1);
+    network.run_until(ACTIVATION.back(20));
+    network.register_keys(3, Scheme::ED25519);
+    network.wait_for(|it| it.governance().candidate.is_some_and(|it| it.accepted.len() == 4));
+    network.run_until(ACTIVATION.back(2));
+    network.kill(2);
+    network.wipe(3);
+    let no_notices = network.impose(without_notices_of(3));
+    network.start(3);
+    network.resume_once_held_back(3);
+    network.run_until(ACTIVATION.back(1));
+    network.lift(no_notices);
+    network.run_until(ACTIVATION + 5);
+    assert_eq!(network.committee_at(ACTIVATION).first_height, ACTIVATION);
+}
+
+#[test]
+fn a_left_machine_does_not_take_a_seat_that_is_still_vacant_long_after_the_raise() {
+    let mut network = of_version(1, ProtocolVersion::V4);
+    let moved = move_away(&mut network, 3);
+    network.run_until(network.height() + 2);
+    network.kill(moved);
+    network.set_min_ready(0.7);
+    network.propose(Change::Version(ProtocolVersion::V5), Some(ACTIVATION));
+    network.run_until(ACTIVATION + 30);
+    assert_eq!(network.committee_at(ACTIVATION).version, ProtocolVersion::V5);
+    network.kill(2);
+    // It runs as before. The judge takes a disk that was never harmed to have all votes.
+    network.corrupt(3, []);
+    network.start(3);
+    network.run_while(seconds(10), |network| !is(network, 3, Standing::Voting));
+    assert!(is(&network, 3, Standing::HeldBack));
+}
+
+#[test]
+fn left_machines_beside_a_restarted_laggard_commit_nothing_at_vacant_seats() {
+    let mut network = of_version(1, ProtocolVersion::V4);
+    let moved = [2, 3].map(|node| move_away(&mut network, node));
+    network.propose(Change::Version(ProtocolVersion::V5), Some(ACTIVATION));
+    network.wait_for(|network| network.status(1).open_height == ACTIVATION);
+    network.kill(1);
+    network.run_until(ACTIVATION + 10);
+    network.kill([0, moved[0], moved[1]]);
+
+    // They run as before. One that the last certificate lacks may sign, and the judge would end the run there.
+    (2..4).for_each(|node| network.corrupt(node, []));
+    network.start(1..4);
+    network.run_while(seconds(20), |network| network.status(1).open_height <= ACTIVATION);
+    assert!((2..4).any(|node| is(&network, node, Standing::HeldBack)));
+}
+
+/// The old machines and their peer find just what a power cut in that halt would have left.
+#[test]
+#[should_panic(expected = "P1: height 6 is both")]
+fn known_limit_machines_that_were_left_in_a_halt_with_their_records_do_not_fork() {
+    let mut network = seated(1);
+    network.kill(1..4);
+    let moved = [2, 3].map(|node| network.copy_home(node));
+    network.start(moved);
+    moved.into_iter().for_each(|node| network.resume_once_held_back(node));
+    let halted = network.height().next();
+    network.run_until(halted + 10);
+    network.kill([0, moved[0], moved[1]]);
+
+    (2..4).for_each(|node| network.corrupt(node, []));
+    network.start(1..4);
+    network.run_for(seconds(20));
 }

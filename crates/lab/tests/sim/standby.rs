@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use keyturn_chain::{Height, Round};
 use keyturn_crypto::Scheme;
-use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Setup, Simulation, Tactic};
+use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Simulation, Tactic};
 use keyturn_protocol::Standing;
 
+use super::setup;
 use crate::{ALL, is_commit, seconds};
 
 /// Four validators, of which the last runs on machines 3 and 4. The first of those is active.
 fn with_standby(seed: u64) -> Simulation {
-    let mut network = Simulation::found(Seed(seed), Setup::new(4));
+    let mut network = Simulation::found(Seed(seed), setup(4));
     network.add_standby(3);
     network.start(0..5);
     network.run_until(Height(5));
@@ -148,7 +149,7 @@ fn a_power_cut_of_all_and_a_long_halt_need_no_operator_whichever_node_is_served(
 /// Its signer could have been restored since, so the standby signs where no earlier process can have.
 #[test]
 fn a_standby_whose_signer_has_signed_at_only_two_heights_waits_for_new_ones() {
-    let mut network = Simulation::found(Seed(7), Setup::new(4));
+    let mut network = Simulation::found(Seed(7), setup(4));
     network.add_standby(3);
     network.start(0..5);
     network.wait_for(|network| !network.signed_by(3, Height(2)).is_empty());
@@ -162,7 +163,7 @@ fn a_standby_whose_signer_has_signed_at_only_two_heights_waits_for_new_ones() {
 fn a_standby_takes_over_within_five_seconds_however_little_its_signer_has_signed() {
     for seed in 0..48 {
         let (heights, is_needed) = (seed % 3, seed % 4 != 0);
-        let mut network = Simulation::found(Seed(seed), Setup::new(4));
+        let mut network = Simulation::found(Seed(seed), setup(4));
         network.add_standby(3);
         network.start(0..5);
         network.wait_for(|network| is_voting(network, 3));

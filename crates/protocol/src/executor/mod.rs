@@ -5,6 +5,7 @@
 
 mod applied_state;
 mod chain;
+mod evidence;
 mod executions;
 mod fetch;
 mod forwarded;
@@ -65,6 +66,7 @@ pub struct Executor {
     announced_committee: Height,
     /// The last height whose certificate the replica was given.
     announced_certificate: Height,
+    evidence: evidence::Evidence,
     /// The unknown version, and its height, that the operator was last warned of.
     warned: Option<(ProtocolVersion, Height)>,
 }
@@ -90,6 +92,7 @@ impl Executor {
             announced: None,
             announced_committee: Height::GENESIS,
             announced_certificate: Height::GENESIS,
+            evidence: Default::default(),
             warned: None,
             chain,
             settings,
@@ -169,6 +172,9 @@ impl Executor {
         self.hand_out_slices(out);
         if let Some((height, body)) = self.executions.valid_body.take() {
             self.chain.storage.stage_body(height, body)?;
+        }
+        if let Some((tip, me)) = self.announced.zip(self.settings.validator) {
+            self.evidence.news(&self.chain, tip, me).map(Output::Done).into_iter().for_each(out);
         }
         Ok(())
     }
@@ -278,6 +284,7 @@ impl Executor {
             }
         };
         drop(state);
+        self.evidence.certified = height;
         let stored = self.chain.commit(header, &certificate, execution.next_committee());
         if let Some(conflict) = Failure::lie(stored)? {
             return Err(Stop::Conflict(height, conflict.to_string()));

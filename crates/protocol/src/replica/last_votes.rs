@@ -1,9 +1,9 @@
-//! Each validator's latest vote, by which a copy of it learns that the first still runs (rule R4).
+//! Each validator's latest vote, by which a copy of it learns that the first still runs (rule R4),
+//! and a machine that it has left learns that it has voted elsewhere since (rule R2).
 
 use std::collections::BTreeMap;
 
-use keyturn_chain::{Height, ValidatorId, Vote};
-use keyturn_consensus::SILENT_HEIGHTS;
+use keyturn_chain::{Committee, ValidatorId, Vote};
 
 /// They are unverified, and include those that came too late to count, as all of a slow validator's do.
 #[derive(Debug, Default)]
@@ -17,9 +17,9 @@ impl LastVotes {
         }
     }
 
-    /// Forgets the validators that have been silent for long enough, now that `open` is open.
-    pub fn advance(&mut self, open: Height) {
-        self.0.retain(|_, last| last.statement.height + SILENT_HEIGHTS >= open);
+    /// Forgets the validators that have left.
+    pub fn advance(&mut self, committee: &Committee) {
+        self.0.retain(|signer, _| committee.member(*signer).is_some());
     }
 
     pub fn of(&self, signer: ValidatorId) -> Option<&Vote> {

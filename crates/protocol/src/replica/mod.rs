@@ -593,6 +593,8 @@ impl Replica {
         match (done, &mut self.rounds) {
             (Done::Advanced(tip), _) => self.advance(tip),
             (Done::LaterCommittee(first), _) => self.step(CoreInput::LaterCommittee(first)),
+            (Done::Decided(block), _) => self.step(CoreInput::Decided(block)),
+            (Done::CertifiedVote(vote), _) => self.step(CoreInput::CertifiedVote(vote)),
             (Done::Carry(bundle), _) => {
                 Claims::pass_on(&bundle, cx);
                 cx.own_lane.carry(bundle, cx.limits);

@@ -49,6 +49,7 @@ impl Replica {
             self.suspects.convict().for_each(|lane| cx.convict(lane));
         }
         cx.health.advance(open, committee);
+        self.last_votes.advance(committee);
         cx.recent_votes.advance(open, committee.first_height);
         if blocks > 1 || !cx.core.is_voting() || cx.sources.is_behind() {
             cx.health.excuse_lanes();
@@ -66,7 +67,6 @@ impl Replica {
         let opened = CoreInput::Open(open, tip.schedule.clone(), tip.occupant);
         self.rounds.insert(Rounds::new(tip, cx)).step(opened, cx);
         self.previous = closed;
-        self.last_votes.advance(open);
         self.ticks.advance(open, &expired, cx);
         let reach = cx.tuning.reach(cx.peers.one_way());
         let near = cx.peers.live(open).filter(|(_, round_trip)| *round_trip <= reach);

@@ -30,7 +30,7 @@ use crate::layout::{CERTIFICATES, Folder};
 
 /// In a certificate file, a height is the key of its certificate, and with this bit the key of the
 /// headers that were appended up to it.
-const HEADERS_BIT: u64 = 1 << 63;
+pub(super) const HEADERS_BIT: u64 = 1 << 63;
 
 /// This many sealed epochs are kept with their headers hashed.
 const MAX_EXPANDED_EPOCHS: usize = 4;

@@ -5,6 +5,7 @@ mod bodies;
 mod cached;
 mod fence;
 mod gap;
+mod giving_up;
 mod handovers;
 mod headers;
 mod promises;

@@ -29,7 +29,10 @@ impl Rounds {
         let at_hand = |it: Proposal| Some((it.prepared, self.blocks.get(&it.block)?.clone()));
         if let Some((prepared, block)) = cx.core.earlier_proposals().into_iter().find_map(at_hand) {
             self.sign_proposal(block, prepared, cx);
-        } else if held.skips_between(None, round) && has_waited_for_lanes(cx) {
+        } else if !cx.core.is_decided()
+            && held.skips_between(None, round)
+            && has_waited_for_lanes(cx)
+        {
             let careful = round > Round(0) && self.entered > cx.pacemaker.due + 2 * LANE_PATIENCE;
             let mut candidates = cx.batch_store.choose(
                 leader,
@@ -92,6 +95,7 @@ impl Rounds {
         if built == (self.vote_set.height, self.round)
             && self.building == Some(self.round)
             && cx.core.may_propose()
+            && !cx.core.is_decided()
         {
             self.sign_proposal(block, None, cx);
         }
