@@ -27,6 +27,8 @@ mod golden;
 #[cfg(feature = "protocol-2")]
 mod guarded;
 mod halted;
+#[cfg(feature = "protocol-2")]
+mod histories;
 mod history;
 mod hostile;
 mod imported_keys;

@@ -39,6 +39,8 @@ pub enum Fault {
     PrunedBelow(u64),
     /// It drops the query, as a node ignores one that it does not know.
     NoQuery,
+    /// It adds this to the query.
+    Query(&'static str),
     /// It gives the answer for this path.
     Instead(String),
     /// The fault strikes only the first this many requests.
@@ -119,6 +121,7 @@ impl Relay {
             let passed = match &fault {
                 Fault::NoQuery if is_of(route, &path) => parts.uri.path(),
                 Fault::Instead(other) if is_of(route, &path) => other,
+                Fault::Query(more) if is_of(route, &path) => &format!("{path}&{more}"),
                 _ => &path,
             };
             let onward =
@@ -158,7 +161,13 @@ fn refusal(code: ErrorCode) -> Response {
 async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest::Result<Response> {
     Ok(match fault {
         None
-        | Some(Fault::Times(..) | Fault::PrunedBelow(_) | Fault::NoQuery | Fault::Instead(_)) => {
+        | Some(
+            Fault::Times(..)
+            | Fault::PrunedBelow(_)
+            | Fault::NoQuery
+            | Fault::Query(_)
+            | Fault::Instead(_),
+        ) => {
             let answer = onward.send().await?;
             (answer.status(), Body::from_stream(answer.bytes_stream())).into_response()
         }
