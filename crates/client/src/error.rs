@@ -89,6 +89,13 @@ pub enum Error {
     Unfit(&'static str),
     #[error("no node has the statement that would prove these payments to be unpaid")]
     NoStatement,
+    #[error("the transfer {} has had its outcome, but no node has its block", .0.id)]
+    NoReceipt(Record),
+    #[error(
+        "the reference is in quotes, and the same text without them would be another payment. Leave \
+         them out. Only to finish an attempt that may be under way, give the reference as {0}"
+    )]
+    Quoted(Reference),
     #[error("the nodes were too busy to take it, and it is no longer sent")]
     Withdrawn,
     #[error("too many payments are waiting, so this one was not taken; send it again")]
@@ -164,7 +171,8 @@ impl Error {
 
     /// Whether no node that was asked has the old blocks.
     pub fn is_pruned(&self) -> bool {
-        self.api_code() == Some(ErrorCode::Pruned) || *self == Self::NoStatement
+        self.api_code() == Some(ErrorCode::Pruned)
+            || matches!(self, Self::NoStatement | Self::NoReceipt(_))
     }
 
     /// Whether nodes lack what is wanted. Callers go on after that, so it wins a tie.
@@ -250,6 +258,7 @@ impl Error {
             Self::Expired { .. } | Self::SignedBefore { .. } | Self::OtherCursor => 4,
             Self::Voided | Self::NotYet { .. } | Self::Repeats | Self::Withdrawn => 4,
             Self::TooOld | Self::Unfit(_) | Self::NoStatement | Self::Busy | Self::Unsigned(_) => 4,
+            Self::NoReceipt(_) | Self::Quoted(_) => 4,
             Self::BadAnswer { .. } | Self::Distrust(_) => 5,
             Self::Mixed { wrong, .. } => wrong.gravity(),
             Self::LoneDenial { cause, .. } => cause.gravity(),
@@ -270,7 +279,8 @@ impl Error {
             Self::Expired { .. } => "expired",
             Self::Voided => "voided",
             Self::TooOld => "too_old",
-            Self::NoStatement => "pruned",
+            Self::NoStatement | Self::NoReceipt(_) => "pruned",
+            Self::Quoted(_) => "bad_input",
             Self::Unreachable { .. } | Self::LoneDenial { .. } => "unreachable",
             Self::Unauthorized { .. } => "unauthorized",
             Self::Repeats => "conflict",

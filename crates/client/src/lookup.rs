@@ -69,6 +69,25 @@ impl Light {
         self.outcomes_under(sender, [references, own], dating, search).await
     }
 
+    /// Fails if `text` is in quotes, unless its payment has had an outcome. Refusing that one too would
+    /// have its caller drop the quotes, and pay again.
+    pub async fn require_unquoted(
+        &self,
+        sender: AccountId,
+        (text, created): (&ReferenceText, Option<u64>),
+        search: &Search,
+    ) -> Result<()> {
+        if !text.is_quoted() {
+            return Ok(());
+        }
+        let spellings = self.spellings(text);
+        match Box::pin(self.look_up(sender, &spellings, Dating::of(created), search)).await {
+            Ok((Lookup::Absent { .. }, _)) => Err(Error::Quoted(text.reference())),
+            Ok(_) | Err(Error::NoReceipt(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Under protocol version 5, only the `logged` ones of the references count.
     async fn outcomes_under(
         &self,
@@ -141,10 +160,13 @@ impl Light {
     /// The receipt of `sent`, or else its entry in the log.
     async fn evidence_of(&self, sender: AccountId, sent: &Sent) -> Result<Lookup> {
         match self.receipt_of(&sent.record).await {
-            Err(error) if error.is_pruned() && self.has_log() => {
-                let logged = self.log_receipt(sender, sent.reference).await.ok();
+            Err(error) if error.is_pruned() => {
+                let logged = match self.has_log() {
+                    true => self.log_receipt(sender, sent.reference).await.ok(),
+                    false => None,
+                };
                 let own = logged.filter(|it| it.proof.entry.transfer == sent.record.id);
-                Ok(Lookup::Logged(own.ok_or(error)?.into()))
+                Ok(Lookup::Logged(own.ok_or(Error::NoReceipt(sent.record))?.into()))
             }
             receipt => Ok(Lookup::Found(receipt?.into())),
         }

@@ -68,6 +68,11 @@ impl ReferenceText {
         self.literal().unwrap_or_else(|| hashed(self.as_str()))
     }
 
+    /// Whether it has the quotes that a shell or a table may take off on another day.
+    pub fn is_quoted(&self) -> bool {
+        self.as_str().strip_prefix('"').is_some_and(|rest| rest.ends_with('"'))
+    }
+
     /// Its counterpart among the references that are kept for the settlement of terms.
     pub fn kept_for_terms(&self) -> Self {
         let mut reference = self.reference();

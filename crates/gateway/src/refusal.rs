@@ -53,9 +53,10 @@ impl Refusal {
 impl From<Error> for Refusal {
     fn from(error: Error) -> Self {
         match error {
-            Error::Unfit(_) | Error::OtherCursor | Error::SinceAboveTip { .. } => {
-                Self::malformed(error)
-            }
+            Error::Unfit(_)
+            | Error::Quoted(_)
+            | Error::OtherCursor
+            | Error::SinceAboveTip { .. } => Self::malformed(error),
             Error::TooOld => Self::new(410, "too_old", error),
             // A repeat would pay as soon as the other payment's hold on the reference lapses.
             Error::Reused { last_valid, .. } => {

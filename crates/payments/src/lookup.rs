@@ -24,6 +24,9 @@ pub async fn find(
     let spellings = light.spellings(text);
     let look_up = async |dating| Ok(light.look_up(sender, &spellings, dating, search).await?.0);
     let found = look_up(Dating::of(created)).await;
+    if let Err(Error::NoReceipt(record)) = found {
+        return Ok(Found::Outcome(record, None));
+    }
     let is_missing =
         found.as_ref().map_or_else(Error::is_pruned, |it| matches!(it, Lookup::Absent { .. }));
     // The caller may have left the time out by mistake.

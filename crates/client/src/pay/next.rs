@@ -5,7 +5,7 @@ use keyturn_chain::{Action, Details, Height, Reference};
 use super::Drawn;
 use super::tally::Tally;
 use super::turn::Slot;
-use crate::{Client, Light, Paid, Payer, Payment, Payments, Result, Search, Wallet};
+use crate::{Client, Light, Paid, Payer, Payment, Payments, ReferenceText, Result, Search, Wallet};
 
 /// A sender that is ready to make one payment.
 #[derive(Debug)]
@@ -41,6 +41,12 @@ impl NextPayment {
         let mut tally = Tally::new(&self.light, self.payer.account, payments);
         tally.learn_state().await?;
         tally.require_fit()
+    }
+
+    /// As [`Light::require_unquoted`], for a payment whose reference is that of `text`.
+    pub async fn require_unquoted(&self, text: &ReferenceText, payment: &Payment) -> Result<()> {
+        let (name, search) = ((text, payment.details.created), self.search(Height::GENESIS));
+        self.light.require_unquoted(self.payer.account, name, &search).await
     }
 
     /// Makes `payment` take effect at most once, as [`Client::pay`] does.

@@ -45,6 +45,8 @@ pub(super) struct Tally<'a> {
     /// Whether the caller has checked the payments against the sender's kind.
     pub is_fit: bool,
     pub grouping: Grouping,
+    /// Whether the payments are of several callers, so that one must not fail the others.
+    pub is_shared: bool,
     was_sent: Vec<bool>,
     /// The places with an outcome under a former reference, which does not hold their own.
     pub under_former: HashSet<usize>,
@@ -104,6 +106,7 @@ impl<'a> Tally<'a> {
             is_looked_up: false,
             is_fit: false,
             grouping: Grouping::Bulks,
+            is_shared: false,
             was_sent: vec![false; count],
             under_former: HashSet::new(),
             sent_until: HashSet::new(),
@@ -354,7 +357,7 @@ impl<'a> Tally<'a> {
         found.sort_unstable_by_key(|&(place, sent)| (place, sent.record.height, sent.record.id));
         // An id covers a long order's `after`, which all of one sender's share in a block.
         let (mut afters, mut kept_after) = (HashMap::new(), None);
-        for outcomes in found.chunk_by(|one, next| one.0 == next.0) {
+        'payments: for outcomes in found.chunk_by(|one, next| one.0 == next.0) {
             let (place, mut judged) = (outcomes[0].0, Vec::new());
             for (_, sent @ Sent { record, .. }) in outcomes {
                 let may_have_after = record.id.is_long() && !self.is_logged(record.height);
@@ -370,15 +373,14 @@ impl<'a> Tally<'a> {
                 }
                 // A record may lack a height, so only its own receipt shows a long order to differ.
                 if may_have_after && matches!(paid, Paid::Conflict(_)) {
-                    let after = self
-                        .light
-                        .receipt_of(record)
-                        .await
-                        .map_err(|error| used_by_long_order(error, place, sent))?
-                        .transfer
-                        .order
-                        .after()
-                        .map(|after| Arc::new(*after));
+                    let receipt = self.light.receipt_of(record).await;
+                    let after = match receipt.map_err(|it| used_by_long_order(it, place, sent)) {
+                        Err(error) if self.is_shared => {
+                            self.note(place, Paid::Refused(error), on_result);
+                            continue 'payments;
+                        }
+                        receipt => receipt?.transfer.order.after().map(|after| Arc::new(*after)),
+                    };
                     paid = self.judge(place, sent, after.clone());
                     afters.insert(record.height, after);
                 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keyturn_chain::{AccountId, Outcome, Reference, TransferId};
-use keyturn_client::{Dating, Light, Lookup, Search};
+use keyturn_client::{Dating, Error, Light, Lookup, Search};
 
 use super::{LEGS_AT_ONCE, Part, Terms};
 use crate::Result;
@@ -103,6 +103,7 @@ async fn use_of(light: &Light, sender: AccountId, reference: Reference) -> Resul
             Ok(Use::Order(it.proof.entry.transfer, it.proof.entry.outcome))
         }
         Ok((Lookup::Absent { .. }, _)) => Ok(Use::Unused),
+        Err(Error::NoReceipt(record)) => Ok(Use::Order(record.id, record.outcome)),
         Err(error) if error.is_pruned() => Ok(Use::NotShown),
         Err(error) => Err(error.into()),
     }

@@ -32,7 +32,7 @@ pub(super) struct Desk {
     pub account: AccountId,
     pub client: Client,
     wallet: Option<Wallet>,
-    search: Search,
+    pub search: Search,
     slot: Slot,
     /// Held while the keys are read again.
     payer: Turn<Payer>,
@@ -346,7 +346,7 @@ impl Bulk<'_> {
         let mut tally = Tally::new(client.light(), *account, self.payments);
         let height = sender.is_some().then(|| client.light().height());
         (tally.state, tally.is_fit) = (sender, self.desk.sender.get().is_some());
-        tally.grouping = self.grouping;
+        (tally.grouping, tally.is_shared) = (self.grouping, true);
         let unused = match self.desk.sieve.get().and_then(|sieve| tally.sift(sieve)) {
             Some(unused) => unused,
             None => tally.search_all(height, &mut on_result).await?,

@@ -88,6 +88,7 @@ impl Teller {
     /// As [`Self::pay`], for a payment whose reference is that of `text`. It also finds a payment from
     /// before protocol version 5 under a [former spelling](Light::former).
     pub async fn pay_as(&self, payment: Payment, text: &ReferenceText) -> Result<Paid> {
+        self.require_unquoted(&payment, text).await?;
         self.call(Job { former: self.former(text), ..Job::new(payment) }).await
     }
 
@@ -105,9 +106,15 @@ impl Teller {
     ) -> Result<Vec<Paid>> {
         let mut former = Vec::new();
         for (place, text) in (0..).zip(texts) {
+            self.require_unquoted(&payments[place as usize], text).await?;
             former.extend(self.former(text).into_iter().map(|reference| (reference, place)));
         }
         self.0.desk.pay_atomically(payments, &former).await
+    }
+
+    async fn require_unquoted(&self, payment: &Payment, text: &ReferenceText) -> Result<()> {
+        let name = (text, payment.details.created);
+        self.light().require_unquoted(self.account(), name, &self.0.desk.search).await
     }
 
     fn former(&self, text: &ReferenceText) -> Vec<Reference> {

@@ -6,7 +6,8 @@ use keyturn_chain::format_time;
 use keyturn_client::ReferenceText;
 
 use super::files_of_payments::write;
-use super::{balance, meanwhile, shell, with_bank};
+use super::{balance, meanwhile, pay_quoted, quoted, shell, with_bank};
+use crate::gateway::{Gateway, orders, refused};
 use crate::operators::{activation, api, pass};
 use crate::paying::short_window;
 use crate::relay::{Fault, Relay};
@@ -26,11 +27,6 @@ pub(super) fn with_dated_bank(window: u64) -> (Sandbox, Localnet) {
 
 pub(super) fn now(sandbox: &Sandbox) -> String {
     format_time(sandbox.ok("account show bank")["time"].as_u64().unwrap())
-}
-
-/// The reference of `text` in quotes, in the form in which it can still be paid.
-pub(super) fn quoted(text: &str) -> String {
-    format!("\"{text}\"").parse::<ReferenceText>().unwrap().reference().to_string()
 }
 
 fn transfer(reference: &str, created: &str) -> String {
@@ -167,4 +163,28 @@ fn withdrawing_a_quoted_reference_does_not_pass_for_withdrawing_the_bare_one() {
         &format!("transfer --from bank --to test:1 --amount 1 --reference {bare}"),
     );
     assert_eq!(balance(&sandbox), 1000);
+}
+
+#[test]
+fn a_quoted_reference_gets_its_first_outcome_and_makes_no_new_payment() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let (first, options) = (pay_quoted(&sandbox, "old"), "--from bank --to test:1 --amount 1");
+    assert_eq!(sandbox.ok(&format!("transfer {options} --reference \"old\""))["id"], first["id"]);
+    for command in ["transfer", "payment draft --out draft"] {
+        let said = sandbox.fails("bad_input", &format!("{command} {options} --reference \"new\""));
+        assert!(said.contains(&quoted("new")), "{said}");
+    }
+    let (gateway, order) = (Gateway::start(&sandbox, "--from bank"), orders(&sandbox));
+    assert_eq!(gateway.pay(&order("\"old\"", 1)).1["id"], first["id"]);
+    refused(400, "malformed", gateway.pay(&order("\"new\"", 1)));
+    assert_eq!(balance(&sandbox), 999);
+}
+
+#[test]
+#[should_panic(expected = "it is paid again")]
+fn known_limit_a_gateway_finds_what_an_earlier_release_paid_in_quotes_under_version_5() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let first = pay_quoted(&sandbox, "rent");
+    let (_, again) = Gateway::start(&sandbox, "--from bank").pay(&orders(&sandbox)("rent", 1));
+    assert_eq!(again["id"], first["id"], "it is paid again");
 }

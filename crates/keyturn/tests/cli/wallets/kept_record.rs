@@ -2,13 +2,16 @@
 
 use keyturn::localnet::{Init, Localnet};
 use keyturn_api::ErrorCode;
+use keyturn_chain::{Action, Amount};
+use keyturn_client::{Client, Light, Options, Paid, Payment, ReferenceText, Teller, Wallet};
 
 use super::sent_record::{pay, prune};
 use super::{balance, shell, with_bank};
+use crate::gateway::Gateway;
 use crate::operators::{activation, api, pass};
 use crate::paying::{short_window, write_payments};
 use crate::relay::{Fault, HISTORY, Relay};
-use crate::support::{Sandbox, before_version_4, height, quick, version_4, wait_blocks};
+use crate::support::{Sandbox, ask, before_version_4, height, quick, version_4, wait_blocks};
 
 const PAY: &str = "transfer --from bank --to test:1 --amount 1 --reference";
 
@@ -221,4 +224,33 @@ fn a_settled_draft_is_known_from_a_record_that_lacks_the_later_orders() {
     let routes = "statement|/sent|/v1/transfers";
     let gone = Relay::new(api(&net, 0), routes, Fault::Refuse(ErrorCode::Pruned));
     assert_eq!(sandbox.ok(&format!("payment submit draft --node {}", gone.url))["earlier"], 300);
+}
+
+#[test]
+fn a_pruned_payment_from_before_the_raise_is_looked_up_and_fails_no_other_callers() {
+    let (sandbox, net, [_no_lists, gone]) = with_submitted();
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 5"));
+    sandbox.ok(&format!("{PAY} listing"));
+    sandbox.forget_anchors();
+    let gateway = Gateway::start(&sandbox, &format!("--from bank --node {}", gone.url));
+    assert_eq!(gateway.read("/v1/payments/invoice-7")["outcome"], "settled");
+
+    let receiver = sandbox.ok("account show test:1")["id"].as_str().unwrap().parse().unwrap();
+    let pay = |text: &str| {
+        let reference = text.parse::<ReferenceText>().unwrap().reference();
+        Payment::new(reference, Action::Pay { receiver, amount: Amount(1) })
+    };
+    // On one thread, both calls are queued before the teller takes any.
+    let (old, new) = ask(async {
+        let (genesis, nodes) = (sandbox.light(&net).genesis().clone(), [gone.url.clone()]);
+        let options = Options { anchors: None, ..Options::default() };
+        let client = Client::start(Light::with_options(genesis, None, &nodes, options)?);
+        let teller = Teller::open(&client, Wallet::open(&sandbox.path("bank"))?).await?;
+        Ok(tokio::join!(teller.pay(pay("invoice-7")), teller.pay(pay("new"))))
+    })
+    .unwrap();
+    assert!(
+        matches!(old, Ok(Paid::Refused(_))) && matches!(new, Ok(Paid::Now(_))),
+        "{old:?} {new:?}"
+    );
 }

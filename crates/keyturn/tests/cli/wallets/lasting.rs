@@ -170,7 +170,7 @@ fn an_entry_of_the_log_is_a_receipt_file_once_the_block_is_pruned() {
 fn the_log_shows_a_payment_under_a_former_spelling_where_no_statement_does() {
     let (sandbox, net) = with_bank(&at_version(4, quick(1)));
     activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 5"));
-    let first = sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference \"rent\"");
+    let first = super::pay_quoted(&sandbox, "rent");
     let gone = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
     for again in [format!("{RENT} 1"), format!("{GET} rent")] {
         assert_eq!(sandbox.ok(&format!("{again} --node {}", gone.url))["id"], first["id"]);
@@ -183,7 +183,7 @@ fn the_log_shows_a_payment_under_a_former_spelling_where_no_statement_does() {
 fn one_node_cannot_hide_a_former_spelling_though_it_answers_first() {
     let (sandbox, net) = with_bank(&at_version(4, quick(1)));
     activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 5"));
-    let first = sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference \"rent\"");
+    let first = super::pay_quoted(&sandbox, "rent");
     let liar = Relay::new(api(&net, 0), crate::relay::LOG, Fault::empty_log());
     let far = Relay::new(api(&net, 0), "/v1/accounts", Fault::Thin);
     assert_eq!(sandbox.ok(&format!("{RENT} 1 --node {},{}", liar.url, far.url))["id"], first["id"]);
@@ -192,6 +192,6 @@ fn one_node_cannot_hide_a_former_spelling_though_it_answers_first() {
 #[test]
 fn a_network_that_began_at_version_5_is_asked_for_former_spellings_too() {
     let (sandbox, _net) = with_bank(&quick(1));
-    let first = sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference \"rent\"");
+    let first = super::pay_quoted(&sandbox, "rent");
     assert_eq!(sandbox.ok(&format!("{RENT} 1"))["id"], first["id"]);
 }

@@ -94,6 +94,16 @@ fn settled_now(report: &Value) -> u64 {
     report["settled"].as_u64().unwrap() - report["earlier"].as_u64().unwrap()
 }
 
+/// The reference of `text` in quotes, in the form in which it can still be paid.
+fn quoted(text: &str) -> String {
+    format!("\"{text}\"").parse::<keyturn_client::ReferenceText>().unwrap().reference().to_string()
+}
+
+/// Pays under `text` in quotes, as earlier releases would.
+fn pay_quoted(sandbox: &Sandbox, text: &str) -> Value {
+    sandbox.ok(&format!("transfer --from bank --to test:1 --amount 1 --reference {}", quoted(text)))
+}
+
 pub fn balance(sandbox: &Sandbox) -> u64 {
     sandbox.ok("account show bank")["balance"].as_str().unwrap().parse().unwrap()
 }

@@ -9,7 +9,7 @@ const PAY: &str = "pay day.csv --from bank";
 #[test]
 fn a_reference_finds_what_an_earlier_release_paid_with_its_quotes() {
     let (sandbox, _net) = with_bank(&quick(1));
-    sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference \"INV-1\"");
+    super::pay_quoted(&sandbox, "INV-1");
     write(&sandbox, "to,amount,reference\nTO,1,INV-1\n");
     assert_eq!(sandbox.ok(PAY)["earlier"], 1);
 }
@@ -18,8 +18,8 @@ fn a_reference_finds_what_an_earlier_release_paid_with_its_quotes() {
 fn a_quoted_cell_after_a_space_is_refused_and_its_payment_is_found_without_the_space() {
     let (sandbox, _net) = with_bank(&quick(1));
     for cell in [r#""A""#, r#""B ""#, r#""C 24"" screen""#] {
-        let mut transfer = sandbox.keyturn("transfer --from bank --to test:1 --amount 1");
-        assert!(transfer.args(["--reference", cell]).output().unwrap().status.success());
+        let paid = cell.parse::<keyturn_client::ReferenceText>().unwrap().reference();
+        sandbox.ok(&format!("transfer --from bank --to test:1 --amount 1 --reference {paid}"));
         write(&sandbox, &format!("to,amount,reference\nTO,1, {cell}\n"));
         assert!(sandbox.fails("bad_input", PAY).contains("a quotation"));
         write(&sandbox, &format!("to,amount,reference\nTO,1,{cell}\n"));

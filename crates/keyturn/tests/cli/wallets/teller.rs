@@ -100,7 +100,7 @@ fn concurrent_calls_of_a_client_share_their_requests() {
 fn a_teller_goes_on_through_the_raise_both_migrations_a_rekey_and_the_death_of_a_node() {
     let (sandbox, net) = with_bank(&version_4(quick(4)));
     let (shop, runtime) = (shop(&sandbox), tokio::runtime::Runtime::new().unwrap());
-    sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference \"rent\"");
+    super::pay_quoted(&sandbox, "rent");
     let teller = runtime.block_on(teller(&sandbox, &net, "bank"));
     let steps: [&dyn Fn(); 6] = [
         &|| (),
@@ -228,11 +228,12 @@ fn a_refusal_of_one_payment_is_not_given_to_the_others_of_its_bulk() {
 #[test]
 fn a_payment_under_a_quoted_reference_does_not_pass_for_the_bare_one() {
     let (sandbox, net) = with_bank(&quick(1));
-    let pay = |reference, amount| {
+    let pay = |reference: &str, amount| {
         let options = format!("--reference {reference} --amount {amount}");
         sandbox.ok(&format!("transfer --from bank --to test:1 {options}"))["id"].take()
     };
-    let (bare, _, _) = (pay("rent", 1), pay("\"rent\"", 2), pay("\"tax\"", 3));
+    let (bare, _, _) =
+        (pay("rent", 1), pay(&super::quoted("rent"), 2), pay(&super::quoted("tax"), 3));
     assert_eq!(pay("rent", 1), bare);
     assert_eq!(sandbox.ok("receipt get --from bank --reference rent")["id"], bare);
     let (bank, tax) = (Wallet::open(&sandbox.path("bank")).unwrap().id, "tax".parse().unwrap());
