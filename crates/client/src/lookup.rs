@@ -98,7 +98,7 @@ impl Light {
     ) -> Result<(Lookup, Option<Vec<Record>>)> {
         // First, so that the mark is not above the heights that follow.
         let unused = self.unused_up_to(sender, logged).await;
-        self.tip().await?;
+        self.present().await?;
         let mut through = self.end_of_search(search.since).await?;
         let [wanted, logged] =
             [references, logged].map(|some| Wanted::new(some.iter().map(|&it| (it, 0))));

@@ -1,10 +1,11 @@
 //! The nodes that a client may read from, and the order in which it asks them.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use keyturn_api::ErrorCode;
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -120,26 +121,37 @@ impl Pool {
         let least_patience = (2 * usual).clamp(LEAST_PATIENCE, MOST_PATIENCE);
         let mut untried = self.by_nearness().into_iter();
         let mut asked = FuturesUnordered::new();
-        let (mut failures, mut denials) = (Vec::new(), 0);
+        let (mut failures, mut denials, start) = (BTreeMap::<_, Error>::new(), 0, Instant::now());
+        let ask = |node| {
+            self.timed(node, usual, read(self.nodes[node].clone())).map(move |it| (node, it))
+        };
         loop {
             let next = untried.next();
-            asked.extend(next.map(|node| self.timed(node, usual, read(self.nodes[node].clone()))));
+            asked.extend(next.map(ask));
             if next.is_some() && denials >= MANY_DENIALS {
                 continue;
             }
             let patience = next.map(|node| self.health(node).delay.patience().max(least_patience));
             let patience = patience.unwrap_or_default() * asked.len() as u32;
+            // A silent node must not keep the others from being asked again.
+            let may_repeat = next.is_none()
+                && start.elapsed() < MOST_PATIENCE
+                && failures.values().any(Error::is_passing);
             tokio::select! {
                 answer = asked.next() => match answer {
-                    None => return Err(Error::of_all(failures)),
-                    Some(Ok(value)) => return Ok(value),
-                    Some(Err(error)) if error.is_final() => return Err(error),
-                    Some(Err(error)) => {
+                    None => return Err(Error::of_all(failures.into_values())),
+                    Some((_, Ok(value))) => return Ok(value),
+                    Some((_, Err(error))) if error.is_final() => return Err(error),
+                    Some((node, Err(error))) => {
                         denials += usize::from(error.api_code() == Some(ErrorCode::NotFound));
-                        failures.push(error);
+                        failures.insert(node, error);
                     }
                 },
                 () = self.wait_out(patience), if next.is_some() => {}
+                () = sleep(LEAST_PATIENCE), if may_repeat => {
+                    let passing = failures.extract_if(.., |_, error| error.is_passing());
+                    asked.extend(passing.map(|(node, _)| ask(node)));
+                }
             }
         }
     }
@@ -167,8 +179,6 @@ impl Pool {
 mod tests {
     use std::cell::Cell;
 
-    use futures_util::FutureExt;
-
     use super::*;
 
     /// How many of four nodes are asked, if each takes `took` seconds and `usual` were expected.
@@ -192,6 +202,20 @@ mod tests {
             _ => Err(node.lacks(ErrorCode::NotFound, "it is cut off")),
         };
         pool.ask(read).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_was_catching_up_is_asked_again_while_another_is_silent() {
+        let nodes = (1..=2).map(|port| Node::new(&format!("http://127.0.0.1:{port}")).unwrap());
+        let (pool, start) = (Pool::new(nodes.collect()).unwrap(), Instant::now());
+        let read = async |node: Node| match node.url() == pool.nodes[0].url() {
+            true => std::future::pending().await,
+            false if start.elapsed().as_secs() < 3 => {
+                Err(node.lacks(ErrorCode::CatchingUp, "soon"))
+            }
+            false => Ok(()),
+        };
+        timeout(Duration::from_secs(4), pool.ask(read)).await.unwrap().unwrap();
     }
 
     #[tokio::test(start_paused = true)]

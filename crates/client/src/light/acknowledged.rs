@@ -16,8 +16,9 @@ impl Light {
         self.acknowledged().into_iter().for_each(|(height, _)| self.expect_height(height));
     }
 
-    /// If it cannot be written, a later run only relies on the nodes' word that they are current.
-    pub(crate) fn note_acknowledged(&self, height: Height) {
+    /// Remembers that a receipt of the block at `height` was verified. If that cannot be written, a later
+    /// run only relies on the nodes' word that they are current.
+    pub fn note_acknowledged(&self, height: Height) {
         let Some(dir) = self.state_dir("acknowledged") else { return };
         let write = || -> io::Result<()> {
             fs::create_dir_all(&dir)?;

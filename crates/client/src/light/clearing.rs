@@ -73,7 +73,7 @@ impl Light {
     /// The hold that the order `id` has made, and what has become of it. One that has ended needs the
     /// blocks of its life.
     pub async fn hold(&self, id: TransferId) -> Result<(Hold, HoldState)> {
-        let (tip, denial) = (self.tip().await?.height, Notify::new());
+        let (tip, denial) = (self.present().await?.height, Notify::new());
         let read = async |node: Node| {
             let record = self.current(&node, &fill(paths::HOLD, id)).await?;
             self.open_hold(&node, record, id, tip).await

@@ -1,19 +1,19 @@
 //! Reads of the current state. A proof shows that something was once true, not that it still is, so
 //! these ask every node and take the newest answer (journal/current-state.md).
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::time::{Duration, SystemTime};
 
-use futures_util::future::join_all;
+use futures_util::StreamExt;
+use futures_util::future::{OptionFuture, join_all};
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
 use keyturn_api::paths::{self, fill};
 use keyturn_api::{AccountRecord, ErrorCode, StateQuery, Status, Supply};
 use keyturn_chain::{Account, AccountId, AccountProof, Header, Height};
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{Light, READ_PATIENCE, behind};
+use super::{Light, READ_PATIENCE, READ_PAUSE, behind};
 use crate::failover::Reach;
 use crate::{Error, Node, Result};
 
@@ -72,7 +72,26 @@ impl Light {
     /// # Errors
     /// [`Error::Stale`] if that is old and its node sees no commits.
     pub async fn tip(&self) -> Result<Header> {
-        let claim = async |node: &Node| Ok((self.status_from(node).await?.height, ()));
+        self.tip_by(async |node: &Node| Ok((self.status_from(node).await?.height, ()))).await
+    }
+
+    /// As [`Self::tip`], from nodes that have confirmed with their peers that no block is newer. So it
+    /// is not below any receipt that was given before the call.
+    pub async fn present(&self) -> Result<Header> {
+        let claim = async |node: &Node| {
+            // Any read of an account waits for that confirmation, and the status does not.
+            match self.account_record(node, AccountId::default()).await {
+                Err(error) if error.is_transient() => Err(error),
+                _ => Ok((self.status_from(node).await?.height, ())),
+            }
+        };
+        self.tip_by(claim).await
+    }
+
+    async fn tip_by<'a, A: Future<Output = Result<(Height, ())>>>(
+        &'a self,
+        claim: impl Fn(&'a Node) -> A,
+    ) -> Result<Header> {
         let prove = async |_: &Node, height, ()| Ok((self.claimed_header(height).await?, ()));
         Ok(self.persist(|| self.newest_of(Awaited::All, &claim, &prove)).await?.0)
     }
@@ -294,13 +313,17 @@ impl Light {
                 Ok(Assertion { node, height, content, is_doubted: false })
             }
         };
-        let ask = |index| ask(index).map(move |answer| (index, answer));
-        let mut asked: FuturesUnordered<_> = (0..pool.nodes.len()).map(ask).collect();
+        let ask = |index, pause: Option<Duration>| async move {
+            OptionFuture::from(pause.map(sleep)).await;
+            (index, ask(index).await)
+        };
+        let mut asked = FuturesUnordered::from_iter((0..pool.nodes.len()).map(|it| ask(it, None)));
         let up = (0..pool.nodes.len()).filter(|&node| pool.health(node).reach != Reach::Down);
         // Nodes that were down are waited for only once the others' best is old.
         let (mut awaited, mut grace) = (Some(HashSet::<usize>::from_iter(up)), GRACE);
         let (mut best, mut failures) = (None::<Proved<T>>, Vec::new());
-        let (mut stalled, mut denials) = (Vec::new(), 0);
+        // Each node's last refusal.
+        let (mut refusals, mut denials) = (BTreeMap::new(), 0);
         let mut unheard = HashSet::<usize>::from_iter(0..pool.nodes.len());
         let (mut note, most) =
             (|error| failures.push(error), (2 * pool.nodes.len()).div_ceil(3).max(3));
@@ -323,7 +346,17 @@ impl Light {
                 }
                 let Ok(Some((index, answer))) = next else { break };
                 unheard.remove(&index);
-                awaited.iter_mut().for_each(|awaited| _ = awaited.remove(&index));
+                refusals.remove(&index);
+                // Neither a silent node nor a liar may profit from another's bad moment.
+                let has_claim = !claims.is_empty() || best.is_some();
+                let is_asked_again = answer.as_ref().is_err_and(|error| match has_claim {
+                    true => error.api_code() == Some(ErrorCode::Busy),
+                    false => error.is_passing() && !unheard.is_empty(),
+                });
+                match is_asked_again {
+                    true => asked.push(ask(index, Some(READ_PAUSE))),
+                    false => awaited.iter_mut().for_each(|awaited| _ = awaited.remove(&index)),
+                }
                 match answer {
                     Ok(claim) => {
                         deadline.get_or_insert_with(|| Instant::now() + grace);
@@ -335,10 +368,8 @@ impl Light {
                         }
                     }
                     Err(error) => {
-                        let is_stalled = error.api_code() == Some(ErrorCode::Stalled);
-                        stalled.extend(is_stalled.then_some(&pool.nodes[index]));
                         denials += usize::from(error.api_code() == Some(ErrorCode::NotFound));
-                        note(error);
+                        refusals.insert(index, error);
                     }
                 }
             }
@@ -353,11 +384,16 @@ impl Light {
                 None => {}
             }
         }
-        let Proved { node, header, value } = best.ok_or_else(|| Error::of_all(failures))?;
+        let Proved { node, header, value } =
+            best.ok_or_else(|| Error::of_all(refusals.values().cloned().chain(failures)))?;
+        refusals.retain(|_, error| error.api_code() == Some(ErrorCode::Stalled));
+        let stalled = Vec::from_iter(refusals.into_keys().map(|index| &pool.nodes[index]));
         // This machine's clock may be wrong, so the node has the last word. But in a halt only a liar
         // gives a state at all, and the others can then say that they are further on.
         let is_further = async |other: &&Node| matches!(timeout(STALE_GRACE, other.status()).await, Ok(Ok(it)) if it.height > header.height);
-        if self.0.options.allow_stale || self.is_recent(&header) {
+        if self.0.options.allow_stale
+            || (self.is_recent(&header) && (stalled.is_empty() || !is_ahead(&header)))
+        {
             return Ok((header, value));
         }
         match timeout(STALE_GRACE, node.ready()).await {
@@ -425,6 +461,11 @@ fn proof_in(record: AccountRecord, node: &Node, id: AccountId) -> Result<(Header
         return Err(node.bad_answer("its proof is of another account"));
     }
     Ok((header, proof))
+}
+
+/// Whether this machine's clock is behind `header`, and so cannot tell how old that is.
+fn is_ahead(header: &Header) -> bool {
+    SystemTime::UNIX_EPOCH + Duration::from_millis(header.time_ms) > SystemTime::now() + GRACE
 }
 
 fn age(header: &Header) -> Duration {

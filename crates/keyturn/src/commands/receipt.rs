@@ -3,13 +3,14 @@
 use std::fmt::Display;
 use std::path::PathBuf;
 
+use anyhow::Context;
 use keyturn_api::{DetailsRecord, OutcomeKind, TransferSummary};
 use keyturn_chain::{
     AccountId, Action, Amount, Checkpoint, CheckpointStatus, Details, Header, Height, LogEntry,
     LogReceipt, Order, Outcome, Pledge, Receipt, Reference, Subject, Support, Suspension, Transfer,
     TransferId,
 };
-use keyturn_client::{Light, Lookup, Paid, Record, ReferenceText};
+use keyturn_client::{HoldState, Light, Lookup, Paid, Record, ReferenceText};
 use keyturn_payments::judge;
 use serde_json::{Value, json};
 
@@ -153,7 +154,10 @@ impl Get {
         }
         let ok = self.expected.judge(&subject, &self.source.roots)?;
         let described = describe_and_write(light, subject, out).await?;
-        Ok(Self::report_all(light, described, record, all).await?.ok_if(ok))
+        let report = Self::report_all(light, described, record, all).await?.ok_if(ok);
+        let report = with_end_of_hold(light, report, &record).await?;
+        let ok = report.is_ok() || self.expected.allow_rejected;
+        Ok(report.ok_if(ok))
     }
 
     /// The log proves an outcome, and the payment only to whoever names all of it.
@@ -253,13 +257,17 @@ fn record_of(subject: &Subject) -> Option<Record> {
     }
 }
 
+fn is_rejected(subject: &Subject) -> bool {
+    record_of(subject).is_some_and(|record| record.outcome.is_rejected())
+}
+
 /// The sender and the reference.
 fn name_of(subject: &Subject) -> Result<(AccountId, Reference)> {
     match subject {
         Subject::Logged(it) if it.order.is_none() => {
             Ok((it.proof.sender_id(), it.proof.entry.key.reference))
         }
-        _ => order_of(subject).map(payer_of),
+        _ => Ok(payer_of(order_of(subject)?, is_rejected(subject))),
     }
 }
 
@@ -276,7 +284,12 @@ fn order_of(subject: &Subject) -> Result<&Order> {
 /// The receiver and the amount.
 fn payment_of(subject: &Subject) -> Result<(AccountId, Amount)> {
     let order = order_of(subject)?;
-    if !matches!(order.action, Action::Pay { .. } | Action::Open { .. } | Action::Accept(_)) {
+    let names_a_payment = match order.action {
+        Action::Pay { .. } | Action::Open { .. } | Action::Hold { .. } => true,
+        Action::Accept(_) => !is_rejected(subject),
+        _ => false,
+    };
+    if !names_a_payment {
         return Err(failure("invalid", "the receipt is of an order that pays nobody"));
     }
     let (_, receiver, amount) = order.effect();
@@ -299,6 +312,18 @@ fn require_reference(subject: &Subject, expected: &ReferenceText) -> Result<()> 
         return Err(failure("invalid", cause));
     }
     Ok(())
+}
+
+/// Brings the `report` of `record` up to date, if that made a hold which has ended since.
+pub async fn with_end_of_hold(light: &Light, report: Report, record: &Record) -> Result<Report> {
+    let unknown = || format!("the hold {} was made before, and may have ended", record.id);
+    let Some(end) = light.end_of(record).await.with_context(unknown)? else { return Ok(report) };
+    let (outcome, state) = (end.outcome, HoldState::Ended(end));
+    Ok(report
+        .headed(&format!("the hold is {} since block {}", state.name(), state.height()))
+        .with_field("state", state.name())
+        .with_field("outcome", judge(&Paid::Now(Record { outcome, ..*record })).0)
+        .ok_if(outcome == Outcome::Settled))
 }
 
 /// Reports a verified receipt, and writes it to `out` with its proof.
@@ -325,6 +350,7 @@ pub async fn describe_and_write(
     subject: Subject,
     out: Option<&Destination>,
 ) -> Result<(Value, String)> {
+    record_of(&subject).inspect(|record| light.note_acknowledged(record.height));
     let (mut fields, mut text) = describe(&subject);
     if let Subject::Logged(receipt) = &subject {
         let record = Record::logged(&receipt.proof.entry);
@@ -441,14 +467,14 @@ pub fn describe_action(order: &Order) -> String {
 }
 
 /// The sender and the reference of the payment. For the end of a hold they are the hold's, since anyone
-/// could otherwise show it for an invoice of their own.
-fn payer_of(order: &Order) -> (AccountId, Reference) {
-    order.pledge(0).map_or((order.sender, order.reference), Pledge::name)
+/// could otherwise show it for an invoice of their own. But anyone can have an end of a made-up hold rejected.
+fn payer_of(order: &Order, is_rejected: bool) -> (AccountId, Reference) {
+    order.pledge(0).filter(|_| !is_rejected).map_or((order.sender, order.reference), Pledge::name)
 }
 
 fn describe_order(order: Order, record @ &Record { id, .. }: &Record) -> (Value, String) {
     let (outcome, action) = (describe_outcome(record), describe_action(&order));
-    let (sender, reference) = payer_of(&order);
+    let (sender, reference) = payer_of(&order, record.outcome.is_rejected());
     let ender =
         order.pledge(0).map(|_| json!({"sender": order.sender, "reference": order.reference}));
     let mut text = format!(
