@@ -9,6 +9,7 @@ fn read(bytes: &[u8]) -> Option<Vec<(u64, u64)>> {
     let reader = Reader {
         sender: id().parse().expect("it is an id"),
         ignored: vec!["branch".to_owned()],
+        ignores_titles: true,
         has_public_memos: true,
         expected: Expected::default(),
         now: "2027-01-01T00:00Z[UTC]".parse().expect("it is a time"),

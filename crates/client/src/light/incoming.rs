@@ -25,6 +25,23 @@ pub struct Incoming {
     pub payments: Vec<(Entry, u64)>,
     /// Save this together with the payments, and go on from it: then none is missed or repeated.
     pub cursor: Cursor,
+    /// For each payment, the cursor before its block, and its number among the account's entries there.
+    pub places: Vec<(Cursor, u32)>,
+}
+
+impl Incoming {
+    pub fn none_before(cursor: Cursor) -> Self {
+        Self { payments: Vec::new(), cursor, places: Vec::new() }
+    }
+}
+
+fn places(cursor: Cursor, page: &Statement) -> impl Iterator<Item = (Cursor, u32)> {
+    let mut hash = page.opening_hash;
+    page.entries.chunk_by(|one, next| one.height == next.height).flat_map(move |block| {
+        let before = Cursor { next: block[0].height, entries_hash: Some(hash), ..cursor };
+        hash = block.iter().fold(hash, |hash, entry| entry.hash_after(&hash));
+        (1..).zip(block).map(move |(number, _)| (before, number))
+    })
 }
 
 impl Light {
@@ -90,6 +107,8 @@ impl Light {
             return Err(Error::OtherCursor);
         }
         let (next, entries_hash) = (page.through.next(), Some(page.closing_hash));
+        let places = places(cursor, &page).zip(&page.entries);
+        let places = places.filter(|it| roles.contains(&it.1.role)).map(|it| it.0).collect();
         let mut entries = page.entries;
         entries.retain(|entry| roles.contains(&entry.role));
         let times =
@@ -98,6 +117,6 @@ impl Light {
                 None => self.times(&entries).await?,
             };
         let payments = entries.into_iter().zip(times).collect();
-        Ok(Incoming { payments, cursor: Cursor { next, entries_hash, ..cursor } })
+        Ok(Incoming { payments, places, cursor: Cursor { next, entries_hash, ..cursor } })
     }
 }

@@ -56,7 +56,7 @@ pub async fn incoming(
         };
         let keeps_up = start.entries_hash.is_some() && start.next + FEW_BLOCKS > light.height();
         let (mut found, mut more) = match keeps_up && wait >= LONG_WAIT {
-            true => (Incoming { payments: Vec::new(), cursor: start }, false),
+            true => (Incoming::none_before(start), false),
             false => catch_up(light, start, roles).await?,
         };
         let mut pushed = light.follow_entries(found.cursor, roles).caught_up();
@@ -78,12 +78,13 @@ pub async fn incoming(
 /// The payments after `cursor`, and whether they end before the newest block.
 async fn catch_up(light: &Light, cursor: Cursor, roles: &[Role]) -> Answer<(Incoming, bool)> {
     let tip = light.tip().await?.height;
-    let (mut found, start) = (Incoming { payments: Vec::new(), cursor }, Instant::now());
+    let (mut found, start) = (Incoming::none_before(cursor), Instant::now());
     while found.payments.len() < ENOUGH_PAYMENTS
         && start.elapsed() < ENOUGH_TIME
         && let Some(page) = light.entries_after(found.cursor, tip, roles).await?
     {
         found.payments.extend(page.payments);
+        found.places.extend(page.places);
         found.cursor = page.cursor;
     }
     let more = found.cursor.next <= tip;

@@ -1,7 +1,7 @@
 //! A wallet's notes of transfers with no reference that have not reported their outcome. Running such
-//! a command again would be another payment (journal/bugs/transfer-repeated-in-doubt.md).
+//! a command again may be another payment (journal/bugs/transfer-repeated-in-doubt.md).
 //!
-//! Each is an empty file, which its run keeps locked. So runs side by side are no repeats.
+//! Each is an empty file, which its run keeps locked. So a run that goes on is not taken for one in doubt.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
@@ -59,6 +59,10 @@ impl Unfinished {
         for dir in &self.dirs {
             match self.note_in(dir, reference) {
                 Ok(note) => return Ok(note),
+                Err(error) if error.kind() == ErrorKind::AlreadyExists && dir.is_dir() => {
+                    let cause = "another run is making this very payment, so nothing is sent";
+                    return Err(failure("undecided", cause));
+                }
                 Err(error) => causes += &format!("cannot use {}: {error}; ", dir.display()),
             }
         }

@@ -52,6 +52,9 @@ pub struct FileOptions {
     /// Pay each row whatever this column says. Repeat it for several columns
     #[arg(long, value_name = "NAME", requires = "file")]
     ignore_column: Vec<String>,
+    /// Pay each row whatever the rows above the header say
+    #[arg(long, requires = "file")]
+    ignore_titles: bool,
     /// Send the column `memo` with each payment, where everyone can read it
     #[arg(long, requires = "file")]
     public_memos: bool,
@@ -69,7 +72,9 @@ impl FileOptions {
     pub fn read(&self, sender: AccountId, file: &Path) -> keyturn_payments::Result<Payroll> {
         let (ignored, expected) = (self.ignore_column.clone(), self.expected.figures());
         let (has_public_memos, now) = (self.public_memos, ZonedDateTime::now());
-        let mut payroll = Reader { sender, ignored, has_public_memos, expected, now }.read(file)?;
+        let ignores_titles = self.ignore_titles;
+        let reader = Reader { sender, ignored, ignores_titles, has_public_memos, expected, now };
+        let mut payroll = reader.read(file)?;
         if self.atomic {
             payroll.make_atomic()?;
         }

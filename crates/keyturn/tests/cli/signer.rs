@@ -364,7 +364,7 @@ fn an_existing_key_file_is_put_under_a_passphrase() {
     };
     assert_eq!(with_passphrase("key encrypt bank").matches("fingerprint").count(), 2);
     assert_eq!(with_passphrase("key encrypt bank").matches("fingerprint").count(), 0);
-    let pay = "transfer --from bank --to test:1 --amount 1";
+    let pay = "transfer --from bank --to test:1 --amount 1 --again";
     assert!(sandbox.fails("bad_input", pay).contains("under a passphrase"));
     with_passphrase(pay);
 }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use jiff::ZonedDateTime;
-use keyturn_chain::{AccountId, Amount, Details, Memo, Reference};
+use keyturn_chain::{AccountId, Amount, AssetTerms, Details, Memo, Reference};
 use keyturn_client::ReferenceText;
 use keyturn_files::{FileError, files};
 
@@ -17,7 +17,7 @@ use crate::{Created, Error, Expected, Payroll, Result, Row};
 const OUTCOMES: [&str; 6] = ["settled", "rejected", "conflict", "refused", "not_sent", "unknown"];
 
 /// The most digits that follow a comma in a sum of money.
-const GROUP_DIGITS: usize = 3;
+const TAIL_DIGITS: usize = AssetTerms::MAX_DECIMALS as usize;
 
 /// What is known of a file from outside it.
 #[derive(Debug, Clone)]
@@ -25,6 +25,8 @@ pub struct Reader {
     pub sender: AccountId,
     /// Names of columns that say nothing of whether, when or how a row is paid.
     pub ignored: Vec<String>,
+    /// Whether the rows above the header say nothing of that either.
+    pub ignores_titles: bool,
     /// Whether the column `memo` is meant for everyone to read. Exports have private ones.
     pub has_public_memos: bool,
     pub expected: Expected,
@@ -44,6 +46,12 @@ impl Reader {
         let required = table::Columns { required: &REQUIRED, quantity: Some("amount") };
         let table = table::Table::new(&text, required)?;
         let columns = Column::all_of(&table.header, &self.ignored)?;
+        if let Some((line, title)) = table.first_title().filter(|_| !self.ignores_titles) {
+            return Err(Error::bad_input(format_args!(
+                "line {line}: \"{title:.80}\" stands above the header. Every row is paid now, in the \
+                 account's own unit. If nothing above the header says otherwise, give --ignore-titles"
+            )));
+        }
         let is_results = columns.contains(&Column::Outcome);
         if columns.contains(&Column::Memo) && !is_results && !self.has_public_memos {
             return Err(Error::bad_input(
@@ -213,7 +221,9 @@ fn rival_of_amount<'r>(row: &'r table::Row, columns: &[Column]) -> Option<&'r st
         && table::unit_of_number(cell).is_some_and(|unit| !unit.contains('"'))
         && (is_text(columns[at + 1])
             || (columns[at + 1] == Column::Reference
-                && cell.bytes().take_while(u8::is_ascii_digit).count() <= GROUP_DIGITS))
+                && cell.parse::<Reference>().is_err()
+                && row.text("reference_hex").is_empty()
+                && cell.bytes().take_while(u8::is_ascii_digit).count() <= TAIL_DIGITS))
     {
         return Some(cell);
     }

@@ -10,6 +10,7 @@ fn reader() -> Reader {
     Reader {
         sender: "cd".repeat(32).parse().unwrap(),
         ignored: Vec::new(),
+        ignores_titles: false,
         has_public_memos: true,
         expected: Expected::default(),
         now: "2027-03-09T08:00+11:00[+11:00]".parse().unwrap(),
@@ -71,12 +72,23 @@ fn a_date_passes_only_if_every_reading_of_it_has_come() {
 }
 
 #[test]
+fn a_title_stops_the_file_until_it_is_ignored() {
+    let sure = Reader { ignores_titles: true, ..reader() };
+    for title in ["Execution date,2099-12-31,", "Currency: JPY", "# draft"] {
+        let text = format!(",,\n{title}\nto,amount,reference\n@,5,A\n");
+        assert_refused(&text, &format!("line 2: \"{title}\" stands above the header"));
+        assert_eq!(total(&sure, &text), Ok(5));
+    }
+    assert_eq!(total(&reader(), "sep=;\n;;\nto;amount;reference\n@;5;A\n"), Ok(5));
+}
+
+#[test]
 fn a_comment_mark_stops_the_file() {
     for mark in ["#", " # ", "//", "--", "*", ";", "%", "!"] {
         assert_refused(&format!("reference,to,amount\n{mark}A,@,5\n"), "may mark a comment");
         assert_refused(&format!("name,reference,to,amount\n{mark}Ann,A,@,5\n"), "a comment");
     }
-    assert_eq!(total(&reader(), "# March\nto,amount,reference\n@,5,#1001\n"), Ok(5));
+    assert_eq!(total(&reader(), "to,amount,reference\n@,5,#1001\n"), Ok(5));
 }
 
 #[test]
@@ -88,6 +100,9 @@ fn a_number_beside_the_amount_needs_the_expected_total() {
         "to,amount,reference,note\n@,5,200,1001\n",
         "to,amount,reference\n@,5,50\n",
         "to,amount,reference\n@,5,200\n",
+        "to,amount,reference\n@,5,2001\n",
+        "to,amount,reference\n@,5,12345678 BTC\n",
+        "to,amount,reference,note\n@,5,1001,rent\n",
         "to,amount,reference\n@,5,5 Euro\n",
         "reference,to,amount,memo\nA,@,5,50\n",
         "to,name,amount,reference\n@,52,5,A\n",
@@ -99,10 +114,9 @@ fn a_number_beside_the_amount_needs_the_expected_total() {
         assert!(total(&sure(575), text).is_err());
     }
     for text in [
-        "to,amount,reference\n@,5,2001\n",
         "to;amount;reference\n@;5;50\n",
         "reference,to,amount\n50,@,5\n",
-        "to,amount,reference,note\n@,5,1001,rent\n",
+        "to,amount,reference\n@,5,07070707070707070707070707070707\n",
         "reference,to,amount,note\nA,@,5,2027-01 rent\n",
         "reference;to;amount;note\nA;@;5;50\n",
         "to;name;amount;reference;note\n@;Smith, Jan;5;A;\n",
@@ -230,7 +244,10 @@ fn rows_of(payroll: Payroll) -> Vec<(String, u64)> {
 #[test]
 fn a_file_gives_the_same_rows_however_it_is_saved_and_no_other_rows_wherever_it_is_cut() {
     for seed in 0..100 {
-        let ((text, rows), reader) = (random_file(&mut StdRng::seed_from_u64(seed)), reader());
+        let ((text, rows), reader) = (
+            random_file(&mut StdRng::seed_from_u64(seed)),
+            Reader { ignores_titles: true, ..reader() },
+        );
         let marked = format!("\u{feff}{text}");
         let wide = |unit: fn(u16) -> [u8; 2]| Vec::from_iter(marked.encode_utf16().flat_map(unit));
         for bytes in

@@ -35,10 +35,26 @@ fn a_transfer_with_no_reference_is_not_repeated_while_its_outcome_is_unreported(
     let reference = &advice.split_once("--reference ").expect(&advice).1[..32];
     sandbox.ok(&format!("{pay} --reference {reference}"));
     assert_eq!(balance(&sandbox), 999);
-    // Runs that end, or run side by side, are each a payment.
+    // With this option, runs that end or run side by side are each a payment.
+    let pay = format!("{pay} --again");
     std::thread::scope(|scope| (0..3).for_each(|_| drop(scope.spawn(|| sandbox.ok(&pay)))));
     sandbox.ok(&pay);
     assert_eq!(balance(&sandbox), 995);
+}
+
+#[test]
+fn a_transfer_with_no_reference_is_paid_once_though_no_note_of_it_is_left() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let pay = format!("{PAY} 1500");
+    for _ in 0..2 {
+        assert_eq!(sandbox.run(&pay).1["reason"], "insufficient_funds");
+    }
+    sandbox.ok("transfer --from test:0 --to bank --amount 3000");
+    let id = sandbox.ok(&pay)["id"].take();
+    for _ in 0..2 {
+        assert!(sandbox.fails("duplicate", &pay).contains(id.as_str().unwrap()));
+    }
+    assert_eq!(balance(&sandbox), 2500);
 }
 
 #[test]

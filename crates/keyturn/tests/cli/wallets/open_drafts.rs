@@ -17,14 +17,14 @@ fn several_drafts_are_open_at_once_with_no_history_and_pay_each_row_once() {
     let (sandbox, net) = with_bank(&at_version(5, short_window(1)));
     let pruned = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
     let ok = |command: &str| sandbox.ok(&format!("{command} --node {}", pruned.url));
-    ok("transfer --from bank --to test:1 --amount 1");
+    ok("transfer --from bank --to test:1 --amount 1 --again");
     for (file, rows) in [("few", 3), ("draft", 300)] {
         write_payments(&sandbox, rows);
         ok(&format!("payment draft day.csv --from bank --valid-hours 1 --out {file}"));
         assert_eq!(sign(&sandbox, file, "bank")["checked"], true);
     }
     assert!(edit_draft(&sandbox, |_| ())["history"].is_null());
-    ok("transfer --from bank --to test:1 --amount 1");
+    ok("transfer --from bank --to test:1 --amount 1 --again");
     assert_eq!(ok("payment submit few")["earlier"], 0);
     wait_blocks(&net, 0, 45);
     assert_eq!(ok("payment submit draft")["earlier"], 3);

@@ -154,27 +154,36 @@ fn a_follower_that_starts_in_an_outage_waits_whatever_another_node_says() {
     assert_eq!(count, 2);
 }
 
-/// A pipe does not tell this reader from one that has booked the lines.
 #[test]
-#[should_panic(expected = "the lines that the reader held are lost")]
-fn known_limit_a_reader_that_reads_ahead_and_dies_misses_no_payment() {
+fn a_reader_that_reads_ahead_and_dies_misses_no_payment() {
     let (sandbox, _net) = with_bank(&quick(1));
     receive(&sandbox, 10);
-    let mut follower = sandbox.keyturn(FOLLOW).stdout(Stdio::piped()).spawn().unwrap();
-    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines().map(Result::unwrap);
-    // The reader takes these lines, and dies before it has booked any.
-    assert_eq!(lines.by_ref().filter_map(|line| id_in(&line)).take(11).count(), 11);
-    let cursor = || fs::read_to_string(sandbox.path("cursor")).unwrap_or_default();
-    let next =
-        || serde_json::from_str::<Value>(&cursor()).unwrap_or_default()["cursor"]["next"].take();
-    until("the cursor moves", || next().as_u64() > Some(0));
-    follower.kill().unwrap();
-    follower.wait().unwrap();
+    let lines = |options: &str| {
+        let text = shell(&sandbox, &format!("keyturn {FOLLOW} --once --json {options} | cat"));
+        let all = text.lines().filter_map(|it| serde_json::from_str::<Value>(it).ok());
+        Vec::from_iter(all.filter(|it| it["transfer"].is_string()))
+    };
+    let taken = lines("");
+    assert_eq!((taken.len(), &lines("--after ''")), (11, &taken));
+    for booked in [1, 4, 11] {
+        assert_eq!(lines(&format!("--after {}", taken[booked - 1]["cursor"])), taken[booked..]);
+    }
+    let cursor = taken[3]["cursor"].as_str().unwrap();
+    sandbox.fails("bad_input", &format!("{FOLLOW} --once --after {}", &cursor[..cursor.len() - 1]));
+}
 
-    let again = sandbox.keyturn(&format!("{FOLLOW} --once")).output().unwrap();
-    assert!(again.status.success(), "{again:?}");
-    let count = String::from_utf8(again.stdout).unwrap().lines().filter_map(id_in).count();
-    assert_eq!(count, 11, "the lines that the reader held are lost");
+#[test]
+fn no_memo_ends_a_line() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let memo = "a\u{85}b\u{2028}c\u{2029}";
+    shell(
+        &sandbox,
+        &format!("keyturn transfer --from test:0 --to bank --amount 1 --memo '{memo}'"),
+    );
+    sandbox.ok(&format!("{FOLLOW} --once --out in"));
+    let text = fs::read_to_string(sandbox.path("in")).unwrap();
+    assert!(text.is_ascii(), "{text}");
+    assert_eq!(serde_json::from_str::<Value>(text.lines().last().unwrap()).unwrap()["memo"], memo);
 }
 
 #[test]

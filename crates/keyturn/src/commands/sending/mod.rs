@@ -1,5 +1,7 @@
 //! Sends any single order, and reports its receipt.
 
+mod implied;
+
 use anyhow::Context;
 use futures_util::FutureExt;
 use keyturn_chain::{Action, Height, Order, Outcome, Reason, Subject};
@@ -22,10 +24,13 @@ use crate::source::Source;
 
 #[derive(Debug, clap::Args)]
 pub struct Sending {
-    /// Names this payment, so that running the command again never pays twice [default: a new
-    /// one, so that each run is another payment]
+    /// Names this payment, so that running the command again never pays twice. With none, a wallet
+    /// pays the same amount to the same receiver only once
     #[arg(long, value_name = "TEXT", value_parser = ReferenceText::ordinary)]
     pub reference: Option<ReferenceText>,
+    /// Draw a new reference, so that each run is another payment
+    #[arg(long, conflicts_with = "reference")]
+    again: bool,
     #[command(flatten)]
     pub details: DetailOptions,
     /// Write the receipt to this file, for `receipt verify`
@@ -37,10 +42,9 @@ impl Sending {
     /// Sends an order for `action`, and reports its receipt.
     pub fn run(&self, source: &Source, sender: &Party, action: Action) -> Result<Report> {
         let out = Destination::optional(self.receipt.as_deref())?;
-        let (named, drawn) = (self.reference.as_ref(), Drawn::random());
-        let reference = named.map_or(drawn.reference(), ReferenceText::reference);
-        let mut has_begun = false;
-        let work = async |light: Light| {
+        let named = self.reference.as_ref();
+        let mut in_doubt = None;
+        let mut work = async |light: Light| {
             let unfinished = match (sender, &action) {
                 (
                     Party::Path(wallet),
@@ -54,27 +58,45 @@ impl Sending {
                 )),
                 _ => None,
             };
-            let drawn_note = unfinished.as_ref().filter(|_| named.is_none());
+            let notes = unfinished.as_ref().filter(|_| named.is_none());
             // An outage must not hide the reference that finishes an earlier run.
-            drawn_note.map(Unfinished::require_none).transpose()?;
-            let next = sender.next_payment(&source.roots, &light).await?;
-            let payment =
-                Payment { reference, action: action.clone(), details: self.details.details() };
-            next.require_fit(&payment).await?;
-            let running = drawn_note.map(|it| it.begin(reference)).transpose()?;
-            has_begun = true;
+            notes.map(Unfinished::require_none).transpose()?;
+            let is_implied = notes.is_some() && !self.again;
+            let (details, mut failures) = (self.details.details(), 0);
+            let (order, paid, running) = loop {
+                let drawn = Drawn::random();
+                let reference = match named {
+                    Some(text) => text.reference(),
+                    None if is_implied => implied::reference(&action, &details, failures),
+                    None => drawn.reference(),
+                };
+                let next = sender.next_payment(&source.roots, &light).await?;
+                let payment =
+                    Payment { reference, action: action.clone(), details: details.clone() };
+                next.require_fit(&payment).await?;
+                let running = notes.map(|it| it.begin(reference)).transpose()?;
+                in_doubt = Some(reference);
 
-            let order = payment.order(sender.id(&source.roots)?, Height::GENESIS);
-            let paid = match named {
-                Some(text) => next.send(payment, &light.former(text), None).await,
-                None => {
+                let order = payment.order(sender.id(&source.roots)?, Height::GENESIS);
+                if named.is_none() {
                     progress(format_args!("sending with --reference {reference}"));
-                    next.send_new_with(drawn, payment.action, payment.details).await
                 }
+                let paid = match named {
+                    Some(text) => next.send(payment, &light.former(text), None).await,
+                    None if is_implied => next.send(payment, &[], None).await,
+                    None => next.send_new_with(drawn, payment.action, payment.details).await,
+                };
+                let Some(earlier) = implied::earlier(&light, &paid).filter(|_| is_implied) else {
+                    break (order, paid.map_err(Error::of_search)?, running);
+                };
+                notes.inspect(|it| it.end(reference));
+                in_doubt = None;
+                earlier?;
+                failures += 1;
             };
-            let paid = paid.map_err(Error::of_search)?;
             let is_finished = paid == Paid::Refused(TooOld)
                 || (named.is_some() && !matches!(paid, Paid::Refused(_)));
+            let reference = order.reference;
             let report = report_paid(&light, order, paid, out.as_ref()).await;
             let end = move || {
                 unfinished.inspect(|it| it.end(reference));
@@ -97,13 +119,13 @@ impl Sending {
         });
         sent.map_err(|error| {
             let code = code_of(&error);
-            // With no reference of the user's, the same command would be another payment.
+            // With no reference of the user's, the same command may be another payment.
             let is_cut_short = ["interrupted", "timeout"].contains(&code.as_str());
             // The text also finds the payment under a former spelling, which its hash does not.
-            let name = match named {
-                Some(text) if is_cut_short => shell_word(text.as_given()),
-                None if has_begun && code != TooOld.code() => reference.to_string(),
-                None if is_cut_short => {
+            let name = match (named, in_doubt) {
+                (Some(text), _) if is_cut_short => shell_word(text.as_given()),
+                (None, Some(reference)) if code != TooOld.code() => reference.to_string(),
+                (None, _) if is_cut_short => {
                     return failure(&code, format_args!("{error:#}. This run sent nothing"));
                 }
                 _ => return error,

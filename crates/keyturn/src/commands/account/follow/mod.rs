@@ -1,5 +1,7 @@
 //! `keyturn account follow`.
 
+mod booked;
+
 use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
@@ -13,6 +15,7 @@ use keyturn_crypto::Hash;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use self::booked::Booked;
 use super::lines::{Lines, Lock};
 use super::statement::describe_entry;
 use super::stream::Stream;
@@ -39,6 +42,10 @@ pub struct Args {
     /// Where a new cursor starts: at a height, or `now`, which needs no history
     #[arg(long, value_name = "HEIGHT", default_value = "0")]
     from: Start,
+    /// Go on after the printed line that had this `cursor`, whatever the file says. If it is empty,
+    /// begin at --from
+    #[arg(long, value_name = "CURSOR")]
+    after: Option<String>,
     /// End at the newest block, and do not wait for more
     #[arg(long)]
     once: bool,
@@ -81,8 +88,9 @@ struct Saved {
 /// Where the lines go.
 enum Out<'a> {
     File(Lines<'a>),
-    /// Nothing can be read back from it, so a crash may repeat the last lines.
-    Stream(Stream),
+    /// Nothing can be read back from it, so a crash may repeat the last lines. Its reader may have
+    /// said what it has booked.
+    Stream(Stream, Option<Booked>),
 }
 
 impl Saved {
@@ -131,14 +139,22 @@ impl Args {
         let id = self.account.id(&self.source.roots)?;
         let cursor = Destination::new(&self.cursor)?;
         let (to, lock) = (Destination::optional(self.out.as_deref())?, Lock::take(&self.cursor)?);
-        let out = match &to {
-            Some(to) if to.is_stream() => Out::Stream(Stream::new(to.open_stream()?)),
+        let mut out = match &to {
+            Some(to) if to.is_stream() => Out::Stream(Stream::new(to.open_stream()?), None),
+            Some(_) if self.after.is_some() => {
+                return Err(failure(
+                    BAD_INPUT,
+                    "a file gets each line once, so it takes no --after",
+                ));
+            }
             Some(to) => Out::File(Lines::open(to, &lock)?),
-            None => Out::Stream(Stream::new(io::stdout().as_fd().try_clone_to_owned()?.into())),
+            None => {
+                Out::Stream(Stream::new(io::stdout().as_fd().try_clone_to_owned()?.into()), None)
+            }
         };
         to.clone().map(|to| to.apart_from(&self.cursor)).transpose()?;
         self.source.run("the account", async |light| {
-            let saved = self.resume(&light, id, &cursor, &lock, &out).await?;
+            let saved = self.resume(&light, id, &cursor, &lock, &mut out).await?;
             interruptible(self.follow(&light, saved, &cursor, out)).await
         })
     }
@@ -152,7 +168,7 @@ impl Args {
     ) -> Result<Report> {
         match &mut out {
             Out::File(lines) => saved.find_place(lines, cursor)?,
-            Out::Stream(stream) => self.print(stream, saved.in_doubt.as_slice()).await?,
+            Out::Stream(stream, _) => self.print(stream, saved.in_doubt.as_slice()).await?,
         }
         let (mut count, mut following) = (0, None::<Following>);
         loop {
@@ -208,14 +224,16 @@ impl Args {
         id: AccountId,
         cursor: &Destination,
         lock: &Lock,
-        out: &Out<'_>,
+        out: &mut Out<'_>,
     ) -> Result<Saved> {
         if self.cursor.exists() {
             let saved = Saved::read(&self.cursor)?;
             if saved.cursor.account != id {
                 return Err(Error::OtherCursor).context(cursor.to_string());
             }
-            return Ok(saved);
+            if self.after.is_none() {
+                return Ok(saved);
+            }
         }
         if let Out::File(lines) = out
             && lines.length()? > 0
@@ -223,9 +241,21 @@ impl Args {
             let cause = "--out already has lines and the cursor is missing, so they would repeat";
             return Err(failure(BAD_INPUT, cause));
         }
-        let start = match self.from {
-            Start::At(height) => light.cursor(id, height),
-            Start::Now => light.cursor_now(id).await?,
+        let read = |text| Booked::read(text, light.network(), id).ok_or(Error::OtherCursor);
+        let after = self.after.as_deref().map(str::trim).filter(|it| !it.is_empty());
+        let after = after.map(read).transpose().context("--after")?;
+        if let Out::Stream(_, booked) = out {
+            *booked = after;
+        }
+        let start = match (after, self.from) {
+            (Some(Booked(before, _)), _) => before,
+            (None, Start::At(height)) => light.cursor(id, height),
+            (None, Start::Now) if self.after.is_some() => {
+                let cause =
+                    "a second run would skip payments, so give --from a height with --after";
+                return Err(failure(BAD_INPUT, cause));
+            }
+            (None, Start::Now) => light.cursor_now(id).await?,
         };
         lock.clear()?;
         let saved = Saved { cursor: start, out_bytes: 0, in_doubt: None };
@@ -254,23 +284,30 @@ impl Args {
 
     async fn book(
         &self,
-        Incoming { payments, cursor }: Incoming,
+        Incoming { payments, cursor, places }: Incoming,
         saved: &mut Saved,
         cursor_file: &Destination,
         out: &mut Out<'_>,
     ) -> Result<()> {
-        let line = |(entry, time): &(_, u64)| format!("{}\n", describe_entry(entry, json!(time)));
-        let lines: Vec<_> = payments.iter().map(line).collect();
+        let entries = payments.iter().map(|(entry, time)| describe_entry(entry, json!(time)));
         match out {
             Out::File(file) => {
                 saved.find_place(file, cursor_file)?;
                 if let Some((last, _)) = payments.last() {
-                    let lines = lines.concat();
+                    let lines = String::from_iter(entries.map(line));
                     file.append(saved.out_bytes, lines.as_bytes(), saved.cursor.next, last.height)?;
                     saved.out_bytes += lines.len() as u64;
                 }
             }
-            Out::Stream(stream) => {
+            Out::Stream(stream, booked) => {
+                let mut lines = Vec::new();
+                for (mut fields, (before, number)) in entries.zip(places) {
+                    let place = Booked(before, number);
+                    if !booked.is_some_and(|it| it.covers(place)) {
+                        fields["cursor"] = place.to_string().into();
+                        lines.push(line(fields));
+                    }
+                }
                 self.print(stream, &lines).await?;
                 saved.in_doubt = stream.in_doubt(saved.in_doubt.take(), &lines)?;
             }
@@ -283,6 +320,12 @@ impl Args {
     async fn print(&self, stream: &mut Stream, lines: &[String]) -> Result<()> {
         stream.deliver(lines, || self.source.note_progress()).await.context("cannot print")
     }
+}
+
+/// JSON lets these characters stand as they are, but some readers end a line at them.
+fn line(fields: Value) -> String {
+    let escape = |text: String, end: char| text.replace(end, &format!("\\u{:04x}", u32::from(end)));
+    ['\u{85}', '\u{2028}', '\u{2029}'].into_iter().fold(format!("{fields}\n"), escape)
 }
 
 /// Whether every node has said so.

@@ -1,0 +1,13 @@
+# Lines that a dead reader had taken were never sent again
+
+**Found by** a reader of the list of inherent limits, who showed it with `account follow | cat | reader`.
+
+**Cause.** The cursor moved once the pipe was empty. No writer can know what a reader has booked.
+
+**Fix.** Each printed line has a `cursor`, and `--after` goes on from it. It is the place before the line's block, with the account's running hash there, and the entry's number in that block.
+So it is the same in every run, with or without `--holds`, and works at nodes that have pruned earlier blocks. Counting from the page's start was simpler, but would give one payment different lines.
+Lines in the file of `--out` stay as they were, since a run after a crash compares them.
+
+**What remains.** A reader that reads ahead and gives no `--after` can still lose lines. Nothing but that reader knows its place.
+
+**Test.** `a_reader_that_reads_ahead_and_dies_misses_no_payment`.
