@@ -72,10 +72,11 @@ def test_reading_the_same_statement_again_does_not_put_off_the_timeout(network, 
         later.draft(bank, [Payment(shop, 1, "INV-3")], valid_hours=1)
 
 
-def test_the_check_of_a_new_holder_ends_with_two_of_three_nodes_down(network):
+def test_the_check_of_a_new_holder_ends_with_two_of_three_nodes_down(network, client, shop):
+    sender = client.account(shop)
     client = Client(network.genesis, network.urls + DOWN, transport=Archived(), timeout_s=3)
     with client, pytest.raises(Timeout):
-        check_unreplaced(client._queries, Signer.generate("classical").keys)
+        check_unreplaced(client._queries, sender, Signer.generate("classical").keys)
 
 
 def overtaken_rekey(network, bank, copy, gives_accounts):

@@ -4,7 +4,7 @@ from abc import ABC, abstractmethod
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 from math import ceil
-from typing import Literal
+from typing import Literal, TypeGuard
 
 from .accounts import Role
 from .assets import Asset
@@ -13,9 +13,11 @@ from .details import NO_DETAILS, Details
 from .encoding import Hash, encode
 from .errors import Invalid, NodeError, Rejected, require
 from .intents import NewReference
+from .log import LogEntry
 from .queries import Queries
 from .reader import VerifiedReceipt
 from .references import Name
+from .results import Conflict
 from .searching import Search
 from .transfers import Action, Reason, Unpaid
 from .wallet import Wallet
@@ -83,8 +85,10 @@ class ClearingCalls(ABC):
     def hold_state(self, hold: bytes) -> HoldState:
         """What has become of the hold with that id. Its end needs nodes that have the blocks."""
         encode(hold, Hash)
+        # Nodes that have seen its end prove no height with their denial.
+        tip = self._queries.tip().height
         try:
-            shown = self._queries.ask_newest(lambda reader: reader.open_hold(hold))
+            shown = self._queries.ask_newest(lambda reader: reader.open_hold(hold), at_least=tip)
             return HoldState(shown.pledge, shown.until, shown.terms, None)
         except NodeError as error:
             if error.code != "not_found":
@@ -113,7 +117,12 @@ class ClearingCalls(ABC):
     def _reserve(
         self, wallet: Wallet, action: Hold, reference: Name, details: Details = NO_DETAILS
     ) -> VerifiedReceipt:
-        held = self._once(wallet, action, reference, 0, details)
+        try:
+            held = self._once(wallet, action, reference, 0, details)
+        except Conflict as conflict:
+            if not self._is_same_hold(conflict.first, action, details):
+                raise
+            held = conflict.first.as_earlier()
         if held.earlier and held.hold:
             now = self.hold_state(held.order.id)
             if now.end and not now.end.settled:
@@ -121,6 +130,16 @@ class ClearingCalls(ABC):
             if now.end:
                 return now.end.as_earlier()
         return held
+
+    def _is_same_hold(
+        self, first: VerifiedReceipt | LogEntry, hold: Hold, details: Details
+    ) -> TypeGuard[VerifiedReceipt]:
+        """After a change of the block time, the same seconds are another count of blocks."""
+        return (
+            isinstance(first, VerifiedReceipt)
+            and isinstance(made := first.order.action, Hold)
+            and first.order.does(replace(hold, blocks=made.blocks), details)
+        )
 
     def _blocks(self, sender: bytes, seconds: int) -> int:
         require(type(seconds) is int and seconds > 0, "a hold lasts a whole number of seconds")

@@ -33,10 +33,12 @@ from .genesis import Genesis
 from .grants import claim, read_grants
 from .intents import Intent, NewReference
 from .lines import Line
+from .log import LogEntry
 from .nodes import Nodes
 from .owners import Owner
 from .past import Uses
 from .paying import pay, pay_many, pay_together
+from .prepared import Prepared
 from .proofs import Checkpoint
 from .queries import PAGE_ENTRIES, Queries
 from .reader import Account, VerifiedReceipt
@@ -126,8 +128,7 @@ class Client(TermsCalls):
 
     def tip(self, *, stale: bool = False) -> Header:
         """The newest header that any node proves. `stale` also takes it from a halted node."""
-        at_least = 0 if stale else self._queries.trust.acknowledged_height()
-        return self._queries.ask_newest(lambda reader: reader.tip(stale), at_least=at_least)
+        return self._queries.tip(stale)
 
     def header(self, height: int) -> Header:
         encode(height, U64)
@@ -154,12 +155,14 @@ class Client(TermsCalls):
         expected.check(receipt.order, receipt.outcome, receipt)
         return receipt
 
-    def look_up(self, sender: bytes, reference: Name, *, since: int = 0) -> list[VerifiedReceipt]:
+    def look_up(
+        self, sender: bytes, reference: Name, *, since: int = 0
+    ) -> list[VerifiedReceipt | LogEntry]:
         """Every outcome that the sender's reference has had, oldest first.
 
-        Those before the height `since` may be left out.
+        Those before the height `since` may be left out. One whose block is pruned is a `LogEntry`.
         """
-        name, search = Intent.of(Cancel(), reference), self._search(sender, since)
+        name, search = Intent.in_all_spellings(Cancel(), reference), self._search(sender, since)
         return search.every_outcome(self._queries.account(account_of(sender)), name, since)
 
     def statement(
@@ -292,6 +295,8 @@ class Client(TermsCalls):
         wallet.add(signer)
         receipt = self._once(wallet, action, reference, since)
         check_not_overtaken(self._queries, receipt, signer.keys)
+        if receipt.settled and wallet.directory is not None:
+            Prepared.end(wallet.directory, signer.keys.fingerprint)
         return receipt
 
     def claim(

@@ -21,6 +21,15 @@ class Details:
     def __post_init__(self) -> None:
         require(len(self.memo) <= MAX_MEMO_BYTES, f"a memo has at most {MAX_MEMO_BYTES} bytes")
 
+    @property
+    def created_text(self) -> str:
+        if self.created_ms is None:
+            return "none"
+        try:
+            return (START_OF_1970 + self.created_ms * MILLISECOND).isoformat("T", "milliseconds")
+        except OverflowError:
+            return f"{self.created_ms} ms after 1970"
+
     @classmethod
     def of(cls, memo: str | bytes = b"", created: datetime | None = None) -> Self:
         """Text becomes UTF-8, and the time loses what is finer than a millisecond."""

@@ -312,8 +312,8 @@ class Draft:
         if not self.cancels:
             return [line.intent for line in self.payments]
         return [
-            Intent.of(Cancel(), it.reference, Details(it.details.created_ms))
-            for it in self.payments
+            Intent(Cancel(), [reference], Details(it.details.created_ms), is_drafted=True)
+            for it, reference in zip(self.payments, self.references, strict=True)
         ]
 
     def is_fresh_after(self, sent_hash: bytes) -> bool:

@@ -12,7 +12,7 @@ from .parallel import for_each
 from .past import Use, Uses
 from .queries import Queries
 from .reader import VerifiedReceipt
-from .results import Conflict, Result
+from .results import Conflict, Result, best_of
 from .runs import Run
 from .transfers import Order, Pay, last_valid_of
 
@@ -35,11 +35,13 @@ def results_of(
         )
         raise
     for intent, each in zip(intents, uses, strict=True):
-        if outcomes := _oldest_first(receipts[use.transfer] for use in each):
-            same = [it for it in outcomes if it.order.does(intent.action, intent.details)]
-            # If one attempt was rejected and another settled, the money has moved.
-            best = max(same, key=lambda receipt: receipt.settled, default=None)
-            results[intent.reference] = best or Conflict(outcomes[0])
+        outcomes = [
+            it if it.order.does(intent.action, intent.details) else Conflict(it)
+            for it in _oldest_first(receipts[use.transfer] for use in each)
+            if it.order.details.created_ms == intent.details.created_ms
+        ]
+        if outcomes:
+            results[intent.reference] = best_of(intent.reference, outcomes)
     return results
 
 

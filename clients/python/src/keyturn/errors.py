@@ -1,12 +1,15 @@
 """What can go wrong. Every error of this package is a `KeyturnError`."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any, Self
 
 _PASSING_CODES = frozenset(
     {"busy", "catching_up", "stalled", "undecided", "timeout", "internal", "unreachable"}
     | {"created_ahead", "lasting_limit"}
 )
+# Callers take these to mean that a payment will never be made.
+_FINAL_CODES = ("too_old", "conflict", "expired")
 
 
 class KeyturnError(Exception):
@@ -78,6 +81,16 @@ class NodeError(KeyturnError):
         # A task queue pickles an error by its arguments.
         super().__init__(code, message)
         self.code = code
+        self.claim = code
+        """What the nodes said, if the `code` is `undecided` for want of a proof."""
+
+    def unproved(self) -> "NodeError":
+        """The error for a caller, when this one is only the nodes' word."""
+        if self.code not in _FINAL_CODES:
+            return self
+        error = NodeError("undecided", f"nodes say so with no proof that this is final: {self}")
+        error.claim = self.code
+        return error
 
     @property
     def retryable(self) -> bool:
@@ -85,6 +98,10 @@ class NodeError(KeyturnError):
 
     def __str__(self) -> str:
         return ": ".join(self.args)
+
+
+class Reused(NodeError):
+    """It is proved that a payment with another `created` holds the reference for now."""
 
 
 class OrdersPruned(NodeError):
@@ -125,6 +142,16 @@ class Timeout(KeyturnError):
     @property
     def retryable(self) -> bool:
         return True
+
+
+@contextmanager
+def unless_refused(*codes: str) -> Iterator[None]:
+    """Leaves its block after a `NodeError` with one of these codes."""
+    try:
+        yield
+    except NodeError as error:
+        if error.code not in codes:
+            raise
 
 
 def require(condition: bool, problem: str) -> None:

@@ -11,7 +11,7 @@ from functools import partial
 from threading import Event, Lock
 
 from . import forks
-from .errors import KeyturnError
+from .errors import KeyturnError, Timeout
 from .intents import Intent, check_intents
 from .paying import pay_each
 from .queries import Queries
@@ -51,6 +51,7 @@ class Gatherer:
 
     def pay(self, search: Search, wallet: Wallet, intent: Intent) -> Result:
         check_intents(wallet.account, [intent])
+        deadline = self._queries.deadline()
         group, leads = self._join(wallet, intent)
         if not leads:
             _await(group)
@@ -62,10 +63,13 @@ class Gatherer:
             finally:
                 own.adopt(group.tally, intent.reference)
             if not own.results:
-                if group.error is not None and group.error.retryable:
-                    raise type(group.error)(*group.error.args)
-                # Any other error may be due to another payment of the group.
-                pay_each(self._queries, search, wallet, own, lambda: [intent])
+                queries = self._queries
+                if isinstance(group.error, Timeout):
+                    if deadline.left() <= 0:
+                        raise Timeout(*group.error.args)
+                    queries = queries.with_timeout(deadline.left())
+                # The error may be due to another payment of the group, or to its leader's time.
+                pay_each(queries, search, wallet, own, lambda: [intent])
         return own.results[intent.reference]
 
     def _join(self, wallet: Wallet, intent: Intent) -> tuple[_Group, bool]:

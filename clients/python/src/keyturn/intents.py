@@ -10,7 +10,7 @@ from .details import NO_DETAILS, Details
 from .encoding import encode
 from .errors import Invalid, require
 from .reader import Account
-from .references import OF_TERMS, known_as, require_ordinary
+from .references import OF_TERMS, known_as, make_reference, require_ordinary
 from .transfers import Action, Cancel, Claim, Order, Pay, Rekey
 
 
@@ -33,9 +33,20 @@ class Intent:
     details: Details = NO_DETAILS
     text: str | None = None
     """Its name, if that is a text."""
+    is_drafted: bool = False
+    """Whether it withdraws a draft's line, and so has just the name that this had."""
 
     @classmethod
     def of(cls, action: Action, name: str | bytes | UUID, details: Details = NO_DETAILS) -> Self:
+        if isinstance(action, Cancel):
+            # To the chain each spelling is another reference, which a cancellation leaves usable.
+            return cls(action, [make_reference(name)], details)
+        return cls.in_all_spellings(action, name, details)
+
+    @classmethod
+    def in_all_spellings(
+        cls, action: Action, name: str | bytes | UUID, details: Details = NO_DETAILS
+    ) -> Self:
         return cls(action, known_as(name), details, name if isinstance(name, str) else None)
 
     @classmethod
@@ -45,6 +56,11 @@ class Intent:
     @property
     def reference(self) -> bytes:
         return self.references[0]
+
+    @property
+    def is_quoted(self) -> bool:
+        text = (self.text or "").strip()
+        return len(text) > 1 and text[0] == text[-1] == '"'
 
     def order(self, sender: bytes, last_valid: int) -> Order:
         return Order(sender, self.reference, last_valid, self.action, details=self.details)
@@ -82,7 +98,8 @@ def require_fit(account: Account, intents: Sequence[Intent]) -> None:
         ):
             problem = "a dated account's payment needs `created`, and the same one on every try"
             is_bound = isinstance(intent.action, Hold) and intent.action.terms is not None
-            require(is_bound or is_of_terms or intent.details.created_ms is not None, problem)
+            is_lasting = is_bound or is_of_terms or intent.is_drafted
+            require(is_lasting or intent.details.created_ms is not None, problem)
         else:
             require(
                 intent.details.created_ms is None, "only a dated account's payment has `created`"

@@ -1,10 +1,9 @@
 """One payment of a draft."""
 
-from contextlib import suppress
 from typing import Any, NamedTuple, Self
 
 from .acts import act_from_json, act_to_json, describe_act, party_and_amount
-from .details import MILLISECOND, NO_DETAILS, START_OF_1970, Details
+from .details import NO_DETAILS, Details
 from .encoding import U64, encode, from_hex
 from .errors import Invalid, require
 from .files import require_only
@@ -86,10 +85,7 @@ class Line(NamedTuple):
         text = f"  to {self.receiver.hex()}  {self.amount:>20}  {self.reference.strip()}"
         if self.act:
             text += f"  no payment, but: {describe_act(self.act)}"
-        if (created_ms := self.details.created_ms) is not None:
-            created = f"{created_ms} ms after 1970"
-            with suppress(OverflowError):
-                created = (START_OF_1970 + created_ms * MILLISECOND).isoformat("T", "milliseconds")
-            text += f"  created {created}"
+        if self.details.created_ms is not None:
+            text += f"  created {self.details.created_text}"
         # Quoting keeps a memo from forging a line, or steering a terminal.
         return f"{text}  memo {self.memo!r}" if self.memo else text

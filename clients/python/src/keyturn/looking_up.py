@@ -1,22 +1,24 @@
 """Finds outcomes under protocol version 5 without sending anything."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from functools import partial
 from itertools import islice
+from math import inf
 
 from .accounts import Entry
 from .columns import former_spellings
 from .committee import BLOCK_RANGES
 from .earlier import results_of
-from .errors import NodeError
+from .errors import unless_refused
 from .intents import Intent
 from .node import field, refusal
 from .parallel import for_each
 from .past import Use, Uses
 from .queries import Queries
 from .reader import Account, Reader
-from .results import Judge, Result, TooOld
+from .results import Judge, Result, TooOld, best_of
 from .times import lowest_height_at
 from .transfers import ReceiptDecoder
 
@@ -31,18 +33,11 @@ def shown_by_nodes(
 ) -> dict[bytes, Result]:
     """Each result that any node proves. That a payment has none here proves nothing."""
     results, judge, deadline = dict[bytes, Result](), Judge(queries, account), queries.deadline()
-    held_from = max(1, account.height - queries.trust.genesis.window_blocks)
 
     def ask(some: Sequence[Intent], reader: Reader) -> None:
         for intent in (it for it in some if it.reference not in results):
-            path = f"/v1/accounts/{account.id.hex()}/references/{intent.reference.hex()}"
-            path += "/entry" if intent.details.created_ms is None else f"?from={held_from}"
-            try:
-                order, record = intent.order(account.id, 0), reader.node.get(path)
-                results[order.reference] = judge.by_record(reader, order, record, ReceiptDecoder())
-            except NodeError as error:
-                if error.code not in ("not_found", "pruned", "conflict"):
-                    raise
+            with unless_refused("not_found", "pruned", "conflict", "reused"):
+                results[intent.reference] = _shown(judge, account, intent, reader)
 
     def ask_all(some: Sequence[Intent]) -> None:
         if not queries.ask_each(partial(ask, some), deadline):
@@ -54,21 +49,33 @@ def shown_by_nodes(
     return dict(results)
 
 
+def _shown(judge: Judge, account: Account, intent: Intent, reader: Reader) -> Result:
+    held_from = max(1, account.height - reader.trust.genesis.window_blocks)
+    path = f"/v1/accounts/{account.id.hex()}/references/{intent.reference.hex()}"
+    path += "/entry" if intent.details.created_ms is None else f"?from={held_from}"
+    order, record = intent.order(account.id, 0), reader.node.get(path)
+    return judge.by_record(reader, order, record, ReceiptDecoder())
+
+
 def under_former_spellings(
     queries: Queries, account: Account, intents: Sequence[Intent]
 ) -> dict[bytes, Result]:
-    """An order that an earlier release signed may have taken effect just after the raise."""
+    """The results of those that the log has under another spelling, which the chain would pay again."""
     genesis, results = queries.trust.genesis, dict[bytes, Result]()
-    if genesis.version >= 5 or account.log_since is None:
-        return results
-    former = ((it, name) for it in intents for name in former_spellings(genesis, it))
+    lasting = (it for it in intents if account.has_logged and it.details.created_ms is None)
+    former = ((it, name) for it in lasting for name in former_spellings(genesis, it))
+    judge, found = Judge(queries, account), defaultdict[bytes, list[Result]](list)
     while some := [*islice(former, _A_REQUEST)]:
         logged = _said_to_be_logged(queries, account, [name for _, name in some])
         for intent, name in some:
             if name.hex() in logged:
-                shown = shown_by_nodes(queries, account, [replace(intent, references=[name])])
-                if name in shown:
-                    results[intent.reference] = shown[name]
+                with unless_refused("not_found"):
+                    ask = partial(_shown, judge, account, replace(intent, references=[name]))
+                    shown = queries.ask(ask)
+                    found[intent.reference].append(shown)
+    own = shown_by_nodes(queries, account, [it for it in intents if it.reference in found])
+    for reference, each in found.items():
+        results[reference] = best_of(reference, [*each, own.get(reference, each[0])])
     return results
 
 
@@ -89,28 +96,54 @@ def under_the_floor(
     queries: Queries, account: Account, intents: Sequence[Intent]
 ) -> dict[bytes, Result]:
     """The final result of each that a dated account's floor has reached."""
-    times = {
-        it.reference: created
+    if (floor := account.floor_ms) is None:
+        return {}
+    old = [
+        it for it in intents if it.details.created_ms is not None and it.details.created_ms <= floor
+    ]
+    problem = "the payment was never made, and its `created` is too old for it to be made now"
+    return {**{it.reference: TooOld(problem) for it in old}, **fates(queries, account, old)}
+
+
+def fates(
+    queries: Queries, account: Account, intents: Sequence[Intent], life: range | None = None
+) -> dict[bytes, Result]:
+    """Each payment's result under version 5. Only this proves that one has none, as of that state.
+
+    With the `life` of a signature, the proof covers only those heights.
+    """
+    if account.log_since is None:
+        return {}
+    results = shown_by_nodes(queries, account, intents)
+    left = [
+        it
         for it in intents
-        if (created := it.details.created_ms) is not None and created <= (account.floor_ms or 0)
-    }
-    results = shown_by_nodes(queries, account, [it for it in intents if it.reference in times])
-    if not (times := {name: time for name, time in times.items() if name not in results}):
-        return results
-    uses, last, newest = Uses(), account.height, max(times.values())
-    for entry in own_entries(
-        queries, account, _first_height(queries, account, min(times.values()))
-    ):
+        if it.reference not in results and (account.has_logged or it.details.created_ms is not None)
+    ]
+    if left:
+        uses = Uses(_stated(queries, account, left, life))
+        results |= results_of(queries, account.id, left, uses)
+    return results
+
+
+def _stated(
+    queries: Queries, account: Account, intents: Sequence[Intent], life: range | None
+) -> Iterator[Use]:
+    names = {(name, it.details.created_ms) for it in intents for name in it.references}
+    times = [created for _, created in names if created is not None]
+    first, last, newest = account.log_since or 0, account.height, inf
+    if life is not None:
+        first, last = max(first, life.start), min(last, life.stop - 1)
+    elif len(times) == len(names):
+        first, newest = _first_height(queries, account, min(times)), max(times)
+    for entry in own_entries(queries, account, first, last):
         if entry.height > last:
-            break
-        if (created := entry.details.created_ms or 0) == times.get(entry.reference):
-            uses.add([use_in(entry)])
-        if created >= newest:
+            return
+        if (entry.reference, created := entry.details.created_ms) in names:
+            yield use_in(entry)
+        if created is not None and created >= newest:
             # The floor has reached all of them by the time that this reference is released.
             last = min(last, entry.height + queries.trust.genesis.window_blocks)
-    problem = "the payment was never made, and its `created` is too old for it to be made now"
-    found = results_of(queries, account.id, [it for it in intents if it.reference in times], uses)
-    return {**{reference: TooOld(problem) for reference in times}, **found, **results}
 
 
 def own_entries(

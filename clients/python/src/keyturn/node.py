@@ -5,6 +5,8 @@ import time
 from collections.abc import Callable, Hashable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from dataclasses import field as attribute
+from threading import Event
 from typing import Any, Self, TypeVar
 
 import httpx
@@ -109,6 +111,8 @@ class Node:
     """For the whole call."""
     turn: Deadline
     """After this, progress no longer keeps the next node from being tried."""
+    old_state: Event = attribute(default_factory=Event)
+    """Set once it has given a state whose time does not show that it is the present one."""
 
     def get(self, path: str) -> dict[str, Any]:
         answer = self.request("GET", path)

@@ -1,7 +1,7 @@
 """Chooses which node to ask, and when to give up on it."""
 
 import time
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import Future, wait
 from contextlib import contextmanager
 from functools import partial
@@ -11,7 +11,7 @@ from typing import Any, Generic, TypeVar
 from . import forks
 from .connections import Connections
 from .deadline import Deadline
-from .errors import Invalid, NodeError, Timeout, require
+from .errors import Invalid, NodeError, Reused, Timeout, require
 from .node import Address, Node, field
 from .refusals import LASTING_CODES, awaited_refusal, pruned_at_last, refusal
 
@@ -26,6 +26,9 @@ SILENT_NODE_PATIENCE = 1 / 8
 # A node may make progress slowly on purpose. So a long attempt is ended, and the next gets this many
 # times as long.
 TURN_GROWTH = 2
+# If only one node has answered a question to all, a busy one gets this share of the usual time.
+SECOND_ANSWER_PATIENCE = 1 / 4
+_SILENT_CODES = ("timeout", "unreachable")
 
 
 class _Attempt(Generic[T]):
@@ -59,6 +62,10 @@ class _Attempt(Generic[T]):
             self._answer.set_exception(NodeError("bad_answer", str(error)))
         except Exception as error:  # noqa: BLE001 (the caller raises it)
             self._answer.set_exception(error)
+
+    def when_answered(self, act: Callable[[], None]) -> None:
+        """Also if its caller has stopped waiting by then."""
+        self._answer.add_done_callback(lambda it: None if it.exception() else act())
 
     def result(self, sooner: Deadline | None = None) -> T:
         limits = (self._node.patience, self._node.deadline, sooner)
@@ -124,6 +131,9 @@ class Nodes:
                     raise Timeout("no node gave a good answer in time" + "".join(causes))
                 try:
                     answer = self._start(index, question, deadline, patience_s, turn_s).result()
+                except Reused:
+                    # Another try could outlast the rival's hold on the reference, and pay again.
+                    raise
                 except NodeError as error:
                     failures[index] = error
                     turn_s *= TURN_GROWTH if error.code == "timeout" else 1
@@ -135,7 +145,7 @@ class Nodes:
             waited_s = time.monotonic() - began
             if refused := refusal(failures.values(), count, waited_s, self.patience_s):
                 if round_began >= refusal_stands_at:
-                    raise refused
+                    raise refused.unproved()
                 refusal_stands_at = min(refusal_stands_at, time.monotonic() + self._block_s())
             deadline.sleep(pause_s)
             # Nodes that have been silent before are not waited for.
@@ -143,7 +153,7 @@ class Nodes:
                 it for i, it in failures.items() if i not in self._silent or it.code in give_up_on
             ]
             if awaited := awaited_refusal(heard, give_up_on, waited_s > self.patience_s):
-                raise awaited
+                raise awaited.unproved()
             patience_s, pause_s = patience_s * 1.5, min(pause_s * 2, MAX_RETRY_PAUSE_S)
 
     def ask_newest(self, question: Callable[[int, int, Node], T], deadline: Deadline) -> T:
@@ -152,6 +162,18 @@ class Nodes:
         `question` takes the height that the node has claimed, and must refuse an older answer. Then
         it takes the highest claim of any node that has said `stalled`.
         """
+        was_hasty = bool(self._silent)
+
+        def ask(claim: int, stalled_at: int, node: Node) -> tuple[T, bool]:
+            return question(claim, stalled_at, node), node.old_state.is_set()
+
+        answer, is_old = self._ask_highest(ask, deadline)
+        if is_old and was_hasty:
+            self._silent.clear()
+            answer, _ = self._ask_highest(ask, deadline)
+        return answer
+
+    def _ask_highest(self, question: Callable[[int, int, Node], T], deadline: Deadline) -> T:
         claims = self.ask_each(_claimed_height, deadline) if len(self._addresses) > 1 else {}
         stalled_at = {0}
 
@@ -181,22 +203,37 @@ class Nodes:
 
     def ask_each(self, question: Callable[[Node], T], deadline: Deadline) -> dict[int, T]:
         """Asks all nodes at once, and gives the answer of each that has one in time."""
+        answers, failures = self._ask_at_once(range(self.count), question, deadline)
+        patience = Deadline(min(self.patience_s * SECOND_ANSWER_PATIENCE, deadline.left() / 2))
+        while len(answers) < 2 and patience.left() > 0:
+            if not (
+                busy := [
+                    i for i, it in failures.items() if it.retryable and it.code not in _SILENT_CODES
+                ]
+            ):
+                break
+            deadline.sleep(RETRY_PAUSE_S)
+            more, failures = self._ask_at_once(busy, question, deadline)
+            answers |= more
+        return answers
+
+    def _ask_at_once(
+        self, indices: Iterable[int], question: Callable[[Node], T], deadline: Deadline
+    ) -> tuple[dict[int, T], dict[int, NodeError]]:
         brief = Deadline(self.patience_s * SILENT_NODE_PATIENCE)
         # The rest of the call needs time too.
         patience_s = min(self.patience_s, deadline.left() / 2)
-        attempts = [
-            self._start(index, question, deadline, patience_s)
-            for index in range(len(self._addresses))
-        ]
-        answers = {}
-        for index, attempt in enumerate(attempts):
+        attempts = {index: self._start(index, question, deadline, patience_s) for index in indices}
+        answers, failures = {}, {}
+        for index, attempt in attempts.items():
             try:
                 answers[index] = attempt.result(brief if index in self._silent else None)
-                self._silent.discard(index)
             except NodeError as error:
-                if error.code in ("timeout", "unreachable"):
+                failures[index] = error
+                if error.code in _SILENT_CODES:
                     self._silent.add(index)
-        return answers
+            attempt.when_answered(partial(self._silent.discard, index))
+        return answers, failures
 
     def listen(self, stream: Callable[[Node], Iterator[T]], patience_s: float) -> Iterator[T]:
         """The items of one node's endless stream, until that fails or an item takes too long."""

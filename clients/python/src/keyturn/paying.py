@@ -4,13 +4,13 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 
 from .encoding import encode
-from .errors import KeyFileError, NodeError, ReceiptsPruned, TooFewSignatures, require
+from .errors import KeyFileError, NodeError, ReceiptsPruned, Reused, TooFewSignatures, require
 from .intents import Intent, check_intents, payments_among
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
 from .receivers import require_covered, require_known, warn_if_frozen
 from .replaced import check_new_power
-from .results import Conflict, Result, receipt_in
+from .results import Conflict, Result, is_settled, receipt_in
 from .searching import Search, require_awake
 from .tally import Tally
 from .transfers import MAX_BULK_PAYMENTS, Claim, Order, Pay, Rekey, Transfer
@@ -20,6 +20,7 @@ from .wallet import Wallet
 GROUP_PAYMENTS = 4096
 # After these the account is read anew, and what is still open is signed again.
 _OUTDATED = ("expired", "pruned", "stale", "too_old")
+_PART_USED = "one of the atomic bulk's references has been used"
 
 
 def pay(queries: Queries, search: Search, wallet: Wallet, intent: Intent) -> Result:
@@ -67,12 +68,14 @@ def pay_together(
         require(account.log_since is not None, "an atomic bulk needs protocol version 5")
         try:
             run.pay_group(account, run.sort(account, intents))
-        except NodeError:
+        except NodeError as error:
             # A conflict of one member leaves the others with no outcome, and no retry can help.
             for result in tally.results.values():
                 if isinstance(result, Conflict):
                     raise result from None
-            raise
+            if not tally.results or error.claim not in ("conflict", "stale"):
+                raise
+            run.require_all_or_none(intents)
     receipts = [receipt_in(tally.results[intent.reference]) for intent in intents]
     settled = [it for it in receipts if it.settled]
     if 0 < len(settled) < len(receipts):
@@ -112,8 +115,18 @@ class _Run:
         """Takes the results that a search finds, and returns the payments that may be signed."""
         results, unpaid = self._search.sort(account, self._open(intents))
         self._tally.take(results)
+        results, unpaid = self._search.refuse_quoted(account, unpaid)
+        self._tally.take(results)
         require_awake(self._wallet.old_signatures(self._genesis.hash), account, unpaid)
         return unpaid
+
+    def require_all_or_none(self, intents: Sequence[Intent]) -> None:
+        """Some members of an atomic bulk have had their outcomes. Nodes may hide the others'."""
+        account = self._queries.account(self._wallet.account)
+        results, unpaid = self._search.prove(account, self.sort(account, intents))
+        self._tally.take(results)
+        if unpaid:
+            raise NodeError("conflict", _PART_USED)
 
     def pay_all(self, intents: Sequence[Intent]) -> None:
         """Sends none if it foresees a rejection, since that uses up its reference."""
@@ -126,6 +139,8 @@ class _Run:
         account = self._queries.account(self._wallet.account)
         results, unpaid, lack = self._search.sort_past_pruned(account, intents)
         self._tally.take(results)
+        results, unpaid = self._search.refuse_quoted(account, unpaid)
+        self._tally.take(results)
         results, unpaid = self._search.foresee(account, unpaid, check)
         self._tally.take(results)
         for at in range(0, len(unpaid), GROUP_PAYMENTS):
@@ -134,7 +149,7 @@ class _Run:
         if lack is not None:
             self._tally.leave_out(len(intents) - len(self.results))
             rows = [self.results.get(intent.reference) for intent in intents]
-            failed = [at for at, it in enumerate(rows) if it is not None and not _is_settled(it)]
+            failed = [at for at, it in enumerate(rows) if it is not None and not is_settled(it)]
             raise ReceiptsPruned.of(lack, rows, failed)
 
     def pay_group(self, account: Account, unpaid: Sequence[Intent]) -> None:
@@ -160,8 +175,8 @@ class _Run:
             except NodeError as error:
                 account = self._queries.account(account.id, deadline)
                 # A member's reference is held with another `created`. Outwaiting that pays twice.
-                is_redated = account.dated and error.code == "stale"
-                if is_redated or (error.code not in _OUTDATED and account.keys == held):
+                is_redated = isinstance(error, Reused) or (account.dated and error.code == "stale")
+                if is_redated or (error.claim not in _OUTDATED and account.keys == held):
                     raise
                 results, unpaid = self._search.ask_nodes(account, self.sort(account, unpaid))
                 self._tally.take(results)
@@ -181,17 +196,13 @@ class _Run:
         has_bulks = self._queries.trust.committee.version >= 3
         if self.together:
             if len(orders) < self.together:
-                raise NodeError("conflict", "one of the atomic bulk's references has been used")
+                raise NodeError("conflict", _PART_USED)
             orders = [Order.atomic(orders)]
         elif has_bulks and len(orders) > 1 and all(isinstance(o.action, Pay) for o in orders):
             starts = range(0, len(orders), MAX_BULK_PAYMENTS)
             orders = [Order.bulk(orders[at : at + MAX_BULK_PAYMENTS]) for at in starts]
         signer = self._wallet.signer_for(action.keys if isinstance(action, Claim) else account.keys)
         return [order.sign(signer, self._genesis.hash) for order in orders]
-
-
-def _is_settled(result: Result) -> bool:
-    return isinstance(result, VerifiedReceipt) and result.settled
 
 
 def _slots(window: int) -> int:

@@ -4,6 +4,7 @@ Each backup keeps this note after the rekey. So it also names the keys that the 
 and counts only while the account has those: a rekey never goes back to older keys.
 """
 
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, Self
 
@@ -26,6 +27,13 @@ class Prepared(NamedTuple):
         except (OSError, ValueError) as error:
             raise KeyFileError(f"cannot read {wallet / 'prepared'}: {error}") from error
         return cls(keys, tuple(older))
+
+    @classmethod
+    def end(cls, wallet: Path, keys: bytes) -> None:
+        """Once the account has those keys, a note that stays does no harm."""
+        with suppress(OSError, KeyFileError):
+            if (note := cls.read(wallet)) and note.keys == keys:
+                (wallet / "prepared").unlink()
 
     def write(self, wallet: Path) -> None:
         lines = (f"{it.hex()}\n".encode() for it in (self.keys, *self.older))

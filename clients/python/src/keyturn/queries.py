@@ -1,7 +1,8 @@
 """Verified reads from whichever node can answer them."""
 
 from collections.abc import Callable, Collection, Iterator
-from typing import TypeVar
+from copy import copy
+from typing import Self, TypeVar
 
 from .accounts import Statement
 from .assets import Asset
@@ -29,6 +30,11 @@ class Queries:
 
     def deadline(self) -> Deadline:
         return Deadline(self._timeout_s)
+
+    def with_timeout(self, timeout_s: float) -> Self:
+        other = copy(self)
+        other._timeout_s = timeout_s
+        return other
 
     def ask(
         self,
@@ -70,6 +76,10 @@ class Queries:
         if not stale:
             at_least = max(at_least, self.trust.acknowledged_height())
         return self.ask_newest(lambda reader: reader.account(account, stale), deadline, at_least)
+
+    def tip(self, stale: bool = False) -> Header:
+        at_least = 0 if stale else self.trust.acknowledged_height()
+        return self.ask_newest(lambda reader: reader.tip(stale), at_least=at_least)
 
     def assets(self) -> tuple[Asset, ...]:
         return self.ask_newest(Reader.assets, at_least=self.trust.acknowledged_height())

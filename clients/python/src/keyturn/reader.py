@@ -263,7 +263,10 @@ class Reader:
     def _check_current(self, header: Header) -> None:
         """An old block is the present only if our clock is wrong, so the node has to confirm it."""
         age_s = time.time() - header.time_ms / 1000
-        is_old = age_s > max(STALE_S, STALE_BLOCKS * self.trust.block_s)
+        # A clock that is behind the block says nothing of its age.
+        is_old = abs(age_s) > max(STALE_S, STALE_BLOCKS * self.trust.block_s)
+        if is_old:
+            self.node.old_state.set()
         if is_old and (header.height < self.stalled_at or not self.node.is_ready()):
             raise NodeError("stalled", f"its newest block, {header.height}, is {age_s:.0f} s old")
 

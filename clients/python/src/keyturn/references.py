@@ -67,7 +67,7 @@ def known_as(name: str | bytes | UUID) -> list[bytes]:
         # No release has hashed 32 bare hex digits.
         spellings = [spelling for spelling in {name, text} if not _HEX.fullmatch(spelling)]
         spellings += [before + text + after for before, after in _PADDINGS]
-        spellings += ['"' + it.replace('"', '""') + '"' for it in (text, name)]
+        spellings += map(_quoted, (text, name))
     if is_literal:
         text = str(UUID(bytes=reference))
         spellings += [text, text.upper(), f"{{{text}}}", f"{{{text.upper()}}}", f"urn:uuid:{text}"]
@@ -82,6 +82,14 @@ def in_columns(name: str) -> list[bytes]:
     spellings = [cell + end for cell in cells for end in _COLUMN_ENDS]
     spellings += [before + text + after for before, after in _RARE_PADDINGS]
     return [sha256(it).digest()[:16] for it in spellings]
+
+
+def in_quotes(name: str) -> list[bytes]:
+    return list(dict.fromkeys(_hashed(_quoted(it)) for it in (name.strip(), name)))
+
+
+def _quoted(text: str) -> str:
+    return '"' + text.replace('"', '""') + '"'
 
 
 def _hashed(text: str) -> bytes:

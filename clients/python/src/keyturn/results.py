@@ -1,11 +1,12 @@
 """What can become of a payment, and what a node's answer proves about that."""
 
+from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
 
 from .blocks import Header
 from .encoding import from_hex
-from .errors import KeyturnError, NodeError, require
+from .errors import KeyturnError, NodeError, Reused, require
 from .log import LogEntry, LogProof
 from .node import encoded_field, field
 from .queries import Queries
@@ -39,6 +40,28 @@ class TooOld(KeyturnError):
 Result = VerifiedReceipt | Conflict | TooOld
 
 
+def reference_used(result: Result) -> bytes | None:
+    """That of the order which has had the outcome. It may be a former spelling."""
+    first = result.first if isinstance(result, Conflict) else result
+    if isinstance(first, TooOld):
+        return None
+    return first.reference if isinstance(first, LogEntry) else first.order.reference
+
+
+def best_of(reference: bytes, results: Iterable[Result]) -> Result:
+    """A payment's result, if several orders had its `reference` or a former spelling of it."""
+
+    def rank(it: Result) -> tuple[bool, bool, bool]:
+        # If one attempt was rejected and another settled, the money has moved.
+        return is_settled(it), isinstance(it, VerifiedReceipt), reference_used(it) == reference
+
+    return max(results, key=rank)
+
+
+def is_settled(result: Result) -> bool:
+    return isinstance(result, VerifiedReceipt) and result.settled
+
+
 def receipt_in(result: Result) -> VerifiedReceipt:
     if not isinstance(result, VerifiedReceipt):
         raise result
@@ -50,6 +73,7 @@ class Judge:
 
     def __init__(self, queries: Queries, sender: Account) -> None:
         self._queries, self._log_since = queries, sender.log_since
+        self._held_from = sender.height - queries.trust.genesis.window_blocks
         self._headers: dict[int, Header] = {}
 
     def by_record(
@@ -70,7 +94,12 @@ class Judge:
             return receipt
         problem = f"the reference was used at height {height}"
         if other.details.created_ms != order.details.created_ms:
-            raise NodeError("conflict", f"{problem} with another `created`; a retry must repeat it")
+            require(height >= self._held_from, "the receipt is of an earlier payment")
+            raise Reused(
+                "reused",
+                f"{problem} with another `created`, {other.details.created_text}. A retry must "
+                "give that. If this call is repeated later, it makes a second payment",
+            )
         is_for_ever = self._log_since is not None and height >= self._log_since
         is_short = order.after is None and not order.long
         window = self._queries.trust.genesis.window_blocks

@@ -12,7 +12,15 @@ from .columns import with_columns
 from .earlier import receipts_of, results_of
 from .errors import Invalid, NodeError, OrdersPruned
 from .intents import Intent, NewReference, require_fit
-from .looking_up import own_entries, shown_by_nodes, under_former_spellings, under_the_floor, use_in
+from .log import LogEntry
+from .looking_up import (
+    fates,
+    own_entries,
+    shown_by_nodes,
+    under_former_spellings,
+    under_the_floor,
+    use_in,
+)
 from .past import OPENING, Mark, Use, Uses, orders_since
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
@@ -76,6 +84,26 @@ class Search:
         results = shown_by_nodes(self._queries, account, intents) if account.log_since else {}
         return results, _without(intents, results)
 
+    def prove(
+        self, account: Account, intents: Sequence[Intent], life: range | None = None
+    ) -> Sorted:
+        """As `ask_nodes`, but what it leaves is proved to have had no outcome."""
+        results = fates(self._queries, account, intents, life)
+        return results, _without(intents, results)
+
+    def refuse_quoted(self, account: Account, intents: Sequence[Intent]) -> Sorted:
+        """Takes what `sort` has left. Quotes around a reference are a slip that a retry may lack.
+
+        One that has had an outcome gets that, since its caller would else drop them and pay again.
+        """
+        results, unpaid = self.prove(account, [it for it in intents if it.is_quoted])
+        for it in unpaid:
+            raise Invalid(
+                f"the reference {it.text} is in quotes, and has had no outcome so far. Leave them "
+                f"out. If an attempt under it may still be on its way, give {it.reference.hex()}"
+            )
+        return results, _without(intents, results)
+
     def foresee(
         self, account: Account, intents: Sequence[Intent], check: Callable[[Sequence[Intent]], None]
     ) -> Sorted:
@@ -90,7 +118,9 @@ class Search:
         check(rest)
         return results, rest
 
-    def every_outcome(self, account: Account, name: Intent, since: int) -> list[VerifiedReceipt]:
+    def every_outcome(
+        self, account: Account, name: Intent, since: int
+    ) -> list[VerifiedReceipt | LogEntry]:
         """Of that reference, oldest first. Those before the height `since` may be left out."""
         queries, genesis = self._queries, self._queries.trust.genesis
 
@@ -103,10 +133,10 @@ class Search:
         if account.log_since and not account.dated:
             shown = shown_by_nodes(queries, account, [Intent(Cancel(), [name.reference])])
             match shown.get(name.reference):
-                case (VerifiedReceipt() as first) | Conflict(first=VerifiedReceipt() as first):
+                case (VerifiedReceipt() as first) | Conflict(first=first):
                     return [*earlier, first]
         first_height = since if is_late else account.log_since or account.height + 1
-        return earlier + among(Uses(map(use_in, own_entries(queries, account, first_height))))
+        return [*earlier, *among(Uses(map(use_in, own_entries(queries, account, first_height))))]
 
     def _unlogged(self, account: Account) -> Uses | Run[Use]:
         """All its orders that lead to its sent record."""

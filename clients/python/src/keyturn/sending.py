@@ -10,8 +10,8 @@ from .errors import NodeError, require
 from .node import field, refusal
 from .parallel import for_each
 from .queries import Queries
-from .reader import Account, Reader, VerifiedReceipt
-from .results import Conflict, Judge, Result
+from .reader import Account, Reader
+from .results import Conflict, Judge, Result, TooOld, reference_used
 from .signer import check_can_receive
 from .transfers import Claim, Open, Order, ReceiptDecoder, Rekey, Transfer
 
@@ -100,7 +100,7 @@ class Sending:
                     reader, order, record, decoder
                 )
             except NodeError as error:
-                if error.code != "conflict":
+                if error.code not in ("conflict", "reused"):
                     raise
                 # Signing again cures some refusals, but not this one.
                 refusals.insert(0, error)
@@ -115,10 +115,13 @@ def require_no_repeat(
     for member in members:
         result = results.get(member.reference)
         receipt = result.first if isinstance(result, Conflict) else result
-        if not isinstance(receipt, VerifiedReceipt) or receipt.height >= (sender.log_since or inf):
+        if result is None or receipt is None or isinstance(receipt, TooOld):
             continue
-        is_same = receipt.order.reference == member.reference
-        if not (is_same and member.after is None and member.last_valid <= receipt.height + window):
+        is_logged = receipt.height >= (sender.log_since or inf)
+        is_held = is_logged or (
+            member.after is None and member.last_valid <= receipt.height + window
+        )
+        if not is_held or reference_used(result) != member.reference:
             problem = f"one of its references had an outcome at height {receipt.height}"
             remedy = "Let nobody send these bytes. Once they have expired, sign the others anew"
             raise NodeError("conflict", f"{problem}, and would be paid again. {remedy}")

@@ -21,7 +21,7 @@ from .results import Conflict, Judge, Result
 from .searching import Search
 from .sending import require_no_repeat
 from .tally import Tally
-from .transfers import Transfer, first_valid
+from .transfers import Order, Transfer, first_valid
 
 # A node gives these for an order that may have its outcome already, or whose turn it has not seen.
 _UNSETTLING = ("out_of_turn", "expired", "pruned", "stale", "conflict")
@@ -51,12 +51,25 @@ def submit_signed(queries: Queries, search: Search, transfer: Transfer) -> list[
             try:
                 check_new_power(queries, account, order.action)
                 tally.send(account, [transfer], queries.deadline())
-            except (NodeError, KeyFileError):
+            except (NodeError, KeyFileError) as error:
                 # Its outcome may have come before it expired, or before its keys were replaced.
-                tally.take(search.ask_nodes(account, unpaid)[0])
+                account = queries.account(order.sender)
+                found, unpaid = search.sort(account, unpaid)
+                if is_expired := account.height >= order.last_valid:
+                    shown, unpaid = search.prove(account, unpaid, _life_of(members[0], window))
+                else:
+                    shown, unpaid = search.ask_nodes(account, unpaid)
+                tally.take(found | shown)
                 if len(tally.results) < len(members):
+                    if is_expired:
+                        problem = f"it had no outcome through its last height, {order.last_valid}"
+                        raise NodeError("expired", problem) from error
                     raise
     return [tally.results[reference] for reference in references]
+
+
+def _life_of(order: Order, window: int) -> range:
+    return range(first_valid(order.id, window), order.last_valid + 1)
 
 
 class Submission:
@@ -91,8 +104,9 @@ class Submission:
                 self._tally.take(self._search.ask_nodes(account, self._open())[0])
             # The first search of a long draft can take longer than the limit.
             deadline.restart_once_for("search")
-            if end:
-                self._read_its_life(account)
+            if end and draft.after is None:
+                life = _life_of(self._members[0][0], self._window)
+                self._tally.take(self._search.prove(account, self._open(), life)[0])
             if not self._open():
                 return
             if end:
@@ -184,16 +198,6 @@ class Submission:
                 # `unpaid_through` is not signed, so the search covers the orders' whole life too.
                 first = min(draft.unpaid_through + 1, self._first_valid())
                 self._take(Uses(map(use_in, own_entries(self._queries, account, first))))
-
-    def _read_its_life(self, account: Account) -> None:
-        """The log proves no absence, so only the statement shows what a past draft has not paid."""
-        if account.log_since and self._draft.after is None and self._open():
-            names = {(it.reference, it.details.created_ms) for it in self._open()}
-            first = max(account.log_since, self._first_valid())
-            entries = own_entries(self._queries, account, first, self._draft.last_valid)
-            self._take(
-                Uses(use_in(it) for it in entries if (it.reference, it.details.created_ms) in names)
-            )
 
     def _first_valid(self) -> int:
         return first_valid(self._members[0][0].id, self._window)

@@ -5,7 +5,7 @@ from contextlib import contextmanager
 from math import inf
 
 from .deadline import Deadline
-from .errors import Voided
+from .errors import Reused, Voided
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
 from .results import Result
@@ -76,7 +76,8 @@ class Tally:
         except Voided:
             raise
         except BaseException as error:
-            error.add_note(_describe_doubt(self._count, self.results, self._sent))
+            advice = "" if isinstance(error, Reused) else " The same call is safe to repeat."
+            error.add_note(_describe_doubt(self._count, self.results, self._sent) + advice)
             raise
 
 
@@ -86,6 +87,5 @@ def _describe_doubt(count: int, results: Collection[bytes], sent: Mapping[bytes,
     doubt = f", which may commit up to height {max(open_until)}" if open_until else ""
     return (
         f"Payments with an outcome: {len(results)}. In doubt: {len(open_until)}{doubt}. "
-        f"Not sent by this call: {count - len(results) - len(open_until)}. Nothing more is sent. "
-        "The same call is safe to repeat."
+        f"Not sent by this call: {count - len(results) - len(open_until)}. Nothing more is sent."
     )

@@ -14,8 +14,9 @@ class NameTaken(Conflict):
 
     def __str__(self) -> str:
         return (
-            f"other terms have settled under this name at height {self.first.height}, so these "
-            "never will. Leave what those have paid out of any new terms"
+            f"other terms have settled under this name at height {self.first.height}, so no client "
+            "settles these. Their settler still can while a hold is open, so have those declined or "
+            "let them expire. Leave what has been paid out of any new terms"
         )
 
 

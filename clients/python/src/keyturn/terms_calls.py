@@ -1,8 +1,6 @@
 """The calls of a `Client` that check, hold and settle terms. Each is safe to repeat."""
 
-from abc import abstractmethod
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cache
 from typing import Literal, NamedTuple
@@ -12,11 +10,11 @@ from .clearing_drafts import ClearingDrafts, Sender
 from .details import NO_DETAILS
 from .drafting import draft_order
 from .drafts import Draft
-from .errors import Invalid, NodeError, require
+from .errors import Invalid, require, unless_refused
 from .intents import Intent
 from .lines import Line
 from .log import LogEntry
-from .looking_up import shown_by_nodes
+from .looking_up import fates
 from .paying import pay_together
 from .reader import VerifiedReceipt
 from .references import Name, make_reference
@@ -63,15 +61,6 @@ class _Finding(NamedTuple):
         return self.is_whole and self.state not in ("accepted", "unbound")
 
 
-@contextmanager
-def _unless_pruned() -> Iterator[None]:
-    try:
-        yield
-    except NodeError as error:
-        if error.code != "pruned":
-            raise
-
-
 def _state_of(legs: Sequence[str | None]) -> State:
     # Holds are read at different heights, and a bound one is accepted only with all others.
     if "accepted" in legs:
@@ -86,16 +75,23 @@ class TermsCalls(ClearingDrafts):
             None if leg.sender == terms.settler else make_reference(terms.hold_reference(number))
             for number, leg in enumerate(terms.legs, 1)
         )
+        accepted = tuple("accepted" if it else None for it in of_holds)
         try:
             known = fate(self._queries, terms)
         except NameTaken:
-            return TermsState("conflict", ("conflict",) * len(terms.legs), of_holds)
+            # A settler with a program of its own can still settle them under other references.
+            numbers = range(1, len(terms.legs) + 1)
+            found = [self._find(terms, it).state if of_holds[it - 1] else None for it in numbers]
+            if "accepted" in found:
+                return TermsState("settled", accepted, of_holds)
+            return TermsState(
+                "conflict", tuple("held" if it == "held" else "conflict" for it in found), of_holds
+            )
         if isinstance(known, int):
             legs = tuple(self._leg_states(terms, known))
             return TermsState(_state_of(legs), legs, of_holds)
         references = (held or it.order.reference for held, it in zip(of_holds, known, strict=True))
-        legs = tuple("accepted" if it else None for it in of_holds)
-        return TermsState("settled", legs, tuple(references))
+        return TermsState("settled", accepted, tuple(references))
 
     def hold_terms(
         self, payer: Wallet, terms: TermsFile, *, seconds: int, leg: int | None = None
@@ -174,7 +170,7 @@ class TermsCalls(ClearingDrafts):
                 found[number] = self._find(terms, number)
                 is_unsettled = found[number].rules_out_settlement
             else:
-                with _unless_pruned():
+                with unless_refused("pruned"):
                     _, last = terms.bulk(next_attempt)[-1]
                     is_unsettled = self._lasting_order(terms.settler, last) is None
         return {
@@ -183,7 +179,7 @@ class TermsCalls(ClearingDrafts):
 
     def _find(self, terms: TermsFile, number: int) -> _Finding:
         leg, made = terms.legs[number - 1], None
-        with _unless_pruned():
+        with unless_refused("pruned"):
             made = self._lasting_order(leg.sender, terms.hold_reference(number))
             return _Finding("missing" if made is None else self._state_after(made, terms, number))
         payer = self._queries.account(leg.sender, at_least=made.height if made else 0)
@@ -206,17 +202,7 @@ class TermsCalls(ClearingDrafts):
         )
 
     def _lasting_order(self, sender: bytes, reference: Name) -> VerifiedReceipt | LogEntry | None:
-        """The log outlasts the blocks, but only the statement proves that there is no such order."""
-        if not (account := self._queries.account(sender)).has_logged:
-            return None
         probe = Intent.of(Cancel(), reference)
-        for shown in shown_by_nodes(self._queries, account, [probe]).values():
+        for shown in fates(self._queries, self._queries.account(sender), [probe]).values():
             return shown.first if isinstance(shown, Conflict) else receipt_in(shown)
-        outcomes = self.look_up(sender, reference)
-        # An order with a `created` leaves the reference free for one with none.
-        return next((it for it in outcomes[::-1] if it.order.details.created_ms is None), None)
-
-    @abstractmethod
-    def look_up(
-        self, sender: bytes, reference: Name, *, since: int = 0
-    ) -> list[VerifiedReceipt]: ...
+        return None

@@ -1,0 +1,266 @@
+"""Only a proof for that very payment makes it unpaid, withdrawn or finally refused."""
+
+from dataclasses import replace
+from datetime import UTC, datetime, timedelta
+
+import httpx
+import pytest
+
+from keyturn import (
+    Client,
+    Conflict,
+    Invalid,
+    NodeError,
+    Order,
+    Pay,
+    Payment,
+    Reason,
+    TermsFile,
+    TooOld,
+    Wallet,
+)
+from keyturn.encoding import encode
+from keyturn.references import make_reference
+from local_network import Gone, LocalNetwork
+from test_payments import wait_for
+
+WINDOW = 100
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("net")
+    with LocalNetwork(directory, "--validators=1", version=5, window_blocks=WINDOW).running() as it:
+        yield it
+
+
+@pytest.fixture
+def dated(client, bank, tmp_path):
+    wallet = Wallet.create(tmp_path / "dated", "classical", dated=True)
+    assert client.open(bank, wallet.directory, 500, "OPEN").settled
+    return wallet
+
+
+class Front(httpx.HTTPTransport):
+    """`answer(name, request)` may answer in place of the node, which is named as `URL/NAME`."""
+
+    def __init__(self, answer):
+        super().__init__()
+        self.answer = answer
+
+    def handle_request(self, request):
+        _, name, path = request.url.path.split("/", 2)
+        request.url = request.url.copy_with(path=f"/{path}")
+        if (answer := self.answer(name, request)) is None:
+            return super().handle_request(request)
+        return httpx.Response(200, json=answer)
+
+
+def fronted(network, answer, *names):
+    nodes = [f"{network.urls[0]}/{name}" for name in names]
+    return Client(network.genesis, nodes, transport=Front(answer), timeout_s=300, patience_s=60)
+
+
+def refusal(code):
+    return {"error": {"code": code, "message": "it says so"}}
+
+
+def signed(client, wallet, *payments):
+    return client.draft(wallet, payments, valid_hours=1).sign(wallet, client.genesis)
+
+
+@pytest.mark.parametrize("code", ["too_old", "conflict", "expired"])
+def test_a_nodes_word_gives_a_paid_payment_no_final_refusal(network, client, bank, shop, code):
+    client.submit_draft(draft := signed(client, bank, row := Payment(shop, 5, "A")))
+    with fronted(network, lambda *_: refusal(code), "liar") as deceived:
+        for call in (
+            lambda: deceived.pay(bank, *row),
+            lambda: deceived.pay_many(bank, [row]),
+            lambda: deceived.pay_atomically(bank, [row]),
+            lambda: deceived.submit_draft(draft),
+            lambda: deceived.submit(*draft.transfers()),
+        ):
+            with pytest.raises(NodeError) as raised:
+                call()
+            assert (raised.value.code, raised.value.retryable) == ("undecided", True)
+
+
+def test_a_signed_order_is_expired_only_by_its_senders_statement(network, client, bank, shop):
+    client.pay(bank, shop, 1, "A")
+    order = Order(bank.account, make_reference("B"), client.tip().height, Pay(shop, 1))
+    transfer = order.sign(bank.signer(bank.keys), network.genesis.hash)
+    with network.client(transport=Gone()) as pruning:
+        for asked, code in ((client, "expired"), (pruning, "pruned")):
+            with pytest.raises(NodeError) as raised:
+                asked.submit(transfer)
+            assert raised.value.code == code
+
+
+def test_all_calls_agree_on_payments_under_the_floor_beside_others_holds(
+    network, client, bank, dated, shop, tmp_path
+):
+    other, created = Wallet.create(tmp_path / "other", "classical", dated=True), datetime.now(UTC)
+    client.open(bank, other.directory, 50, "OPEN-OTHER")
+    paid, unpaid = (Payment(shop, 5, name, created=created) for name in "AB")
+    draft = signed(client, dated, paid, unpaid)
+    held = client.hold(other, dated.account, 5, "A", created=datetime.now(UTC), seconds=1)
+    wait_for(client, held.height + WINDOW + 2)
+    first = client.pay(dated, *paid)
+    wait_for(client, first.height + WINDOW + 2)
+    withdrawal = client.draft_cancel(draft).sign(dated, network.genesis)
+    for results in (client.pay_many(dated, [paid, unpaid]), client.submit_draft(draft)):
+        assert (results[0], type(results[1])) == (first, TooOld)
+    too_late, withdrawn = client.submit_draft(withdrawal)
+    assert (too_late.first, type(withdrawn)) == (first, TooOld)
+    assert [client.look_up(dated.account, name) for name in "AB"] == [[first], []]
+    with network.client(transport=Gone()) as pruning, pytest.raises(NodeError, match="pruned"):
+        pruning.pay(dated, *unpaid)
+
+
+def test_a_rival_with_another_time_ends_the_call_though_other_nodes_are_busy(tmp_path):
+    with LocalNetwork(
+        tmp_path, "--validators=1", version=5, window_blocks=3000
+    ).running() as network:
+        dated, created = (
+            Wallet.create(tmp_path / "dated", "classical", dated=True),
+            datetime.now(UTC),
+        )
+        network.run("account", "open", dated.directory, "--from=test:0", "--amount=50")
+        sent = []
+
+        def answer(name, request):
+            if name != "honest":
+                return refusal("busy")
+            if request.url.path == "/v1/transfers":
+                sent.append(request)
+                assert len(sent) < 10, "it goes on until the rival's hold has lapsed"
+            return None
+
+        with fronted(network, answer, "honest", "second", "third") as client:
+            client.pay(dated, dated.account, 5, "A", created=created)
+            with pytest.raises(NodeError) as raised:
+                client.pay(dated, dated.account, 5, "A", created=created + timedelta(seconds=1))
+    assert raised.value.code == "reused"
+    assert created.isoformat(timespec="milliseconds") in str(raised.value)
+    assert "safe to repeat" not in str(raised.value.__notes__)
+
+
+def test_a_reference_in_quotes_keeps_its_outcome_and_makes_no_new_payment(client, bank, shop):
+    first = client.pay(bank, shop, 5, make_reference('"A"'))
+    assert [client.pay(bank, shop, 5, it) for it in ('"A"', "A")] == [first, first]
+    rows = [Payment(shop, 5, "B"), Payment(shop, 5, '"C"')]
+    for call in (client.pay_many, client.pay_atomically, client.draft, client.draft_pay_atomically):
+        with pytest.raises(Invalid, match=make_reference('"C"').hex()):
+            call(bank, rows)
+    assert client.account(bank.account).balance == 995
+
+
+@pytest.mark.parametrize("route", ["/references", "/entry"])
+def test_a_liar_beside_a_busy_node_does_not_hide_a_former_spelling(
+    network, client, bank, shop, route
+):
+    first, falters = client.pay(bank, shop, 5, make_reference('"A"')), [refusal("busy")]
+
+    def answer(name, request):
+        if name == "honest":
+            return falters.pop() if falters and request.url.path.endswith(route) else None
+        if request.url.path.endswith("/references"):
+            return {"entries": []}
+        return refusal("not_found") if request.url.path.endswith("/entry") else None
+
+    with fronted(network, answer, "liar", "honest") as deceived:
+        assert deceived.pay(bank, shop, 5, "A") == first
+
+
+def test_a_former_spelling_hides_no_outcome_and_withdraws_nothing(client, bank, shop):
+    first, draft = client.pay(bank, shop, 5, "A"), signed(client, bank, Payment(shop, 5, "B"))
+    for name in ('"A"', '"B"'):
+        client.cancel(bank, name)
+    assert client.pay(bank, shop, 5, "A") == first
+    (withdrawn,) = client.submit_draft(client.draft_cancel(draft).sign(bank, client.genesis))
+    assert (withdrawn.reason, withdrawn.order.reference) == (Reason.CANCELLED, make_reference("B"))
+
+
+def test_a_signed_bulk_is_not_sent_once_a_row_is_paid_under_a_former_spelling(client, bank, shop):
+    draft = signed(client, bank, Payment(shop, 5, "A"), Payment(shop, 5, "B"))
+    client.pay(bank, shop, 5, make_reference('"A"'))
+    with pytest.raises(NodeError, match="would be paid again"):
+        client.submit_draft(draft)
+    assert client.account(bank.account).balance == 995
+
+
+def test_terms_whose_name_is_taken_are_judged_by_their_holds(network, client, bank, shop, tmp_path):
+    house = network.fund(tmp_path / "house")
+    legs = [(bank.account, house.account, 5), (house.account, shop, 5)]
+    terms = TermsFile.draw(network.genesis, "CYCLE", house.account, legs)
+    client.hold_terms(bank, terms, seconds=3600)
+
+    def send(order):
+        draft = client.draft_cancel(client.draft(house, [], valid_hours=1))
+        transfer = replace(order, last_valid=draft.last_valid, long=True).sign(
+            house.signer(house.keys), network.genesis.hash
+        )
+        body = {"transfers": [encode(transfer).hex()]}
+        answer = httpx.post(
+            f"{network.urls[0]}/v1/transfers", json=body, trust_env=False, timeout=300
+        )
+        assert {it["outcome"] for it in answer.json()["results"]} == {"settled"}
+
+    send(Order(house.account, make_reference(terms.bulk(1)[-1][1]), 0, Pay(shop, 1)))
+    assert client.check_terms(terms).legs == ("held", "conflict")
+    send(
+        Order.atomic(
+            [Order(house.account, make_reference(name), 0, it) for it, name in terms.bulk(2)]
+        )
+    )
+    assert client.check_terms(terms).state == "settled"
+
+
+def test_a_dated_accounts_change_of_keys_is_withdrawn(client, dated, tmp_path):
+    draft = client.draft_rekey(dated, Wallet.create(tmp_path / "new", "classical").keys)
+    (result,) = client.submit_draft(client.draft_cancel(draft).sign(dated, client.genesis))
+    assert result.reason is Reason.CANCELLED
+    with pytest.raises(Invalid, match="needs `created`"):
+        client.cancel(dated, "A")
+
+
+def test_a_look_up_gives_the_logs_entry_of_a_pruned_payment(network, client, bank, shop):
+    first = client.pay(bank, shop, 5, "A")
+    with network.client(transport=Gone(receipts=True)) as pruning:
+        (entry,) = pruning.look_up(bank.account, "A")
+    assert (entry.settled, entry.transfer) == (True, first.order.id)
+
+
+def test_a_hold_that_differs_only_in_its_blocks_is_a_repeat(client, bank, shop):
+    first = client.hold(bank, shop, 5, "A", seconds=3600)
+    assert client.hold(bank, shop, 5, "A", seconds=1800) == first
+    with pytest.raises(Conflict):
+        client.hold(bank, shop, 6, "A", seconds=3600)
+
+
+def replaying(network, *paths):
+    """Has the node `liar` repeat the answers of this moment."""
+    old = {it: httpx.get(network.urls[0] + it, trust_env=False, timeout=300).json() for it in paths}
+    return lambda name, request: old.get(request.url.path) if name == "liar" else None
+
+
+def test_an_old_proof_does_not_keep_an_ended_hold_open(network, bank):
+    with network.client(remember=False) as other:
+        hold = other.hold(bank, bank.account, 5, "A", seconds=3600).order.id
+        answer = replaying(network, "/v1/status", f"/v1/holds/{hold.hex()}")
+        other.decline_hold(bank, hold)
+    with fronted(network, answer, "honest", "liar") as client:
+        assert client.hold_state(hold).state == "declined"
+
+
+def test_one_busy_answer_does_not_let_an_old_balance_win(network, bank, shop):
+    replay = replaying(network, "/v1/status", f"/v1/accounts/{bank.account.hex()}")
+    with network.client(remember=False) as other:
+        other.pay(bank, shop, 5, "A")
+    falters = [refusal("busy")]
+
+    def answer(name, request):
+        return falters.pop() if falters and name == "honest" else replay(name, request)
+
+    with fronted(network, answer, "liar", "honest") as client:
+        assert client.account(bank.account).balance == 995
