@@ -63,6 +63,7 @@ def test_a_holder_who_has_rekeyed_gets_no_account(
     assert client.rekey(ann, new, "REKEY").settled
     steps += [
         start,
+        ("payment", "sign", file, *payer, "--out", out),
         partial(client.sign_draft, draft, bank),
         ("payment", "submit", tmp_path / "signed"),
         partial(client.submit_draft, signed),

@@ -5,9 +5,7 @@ use std::collections::HashMap;
 use std::fmt::Display;
 
 use keyturn_chain::{Account, Genesis, Height, Order, Reference, Trust};
-use keyturn_client::{
-    Attempts, Fate, History, Light, Paid, ProvedState, Search, Signed, Wallet, require_unreplaced,
-};
+use keyturn_client::{Attempts, Fate, History, Light, Paid, ProvedState, Search, Signed, Wallet};
 use keyturn_crypto::{ProtocolVersion, Rule};
 
 use super::document::{Document, Form};
@@ -53,9 +51,7 @@ impl Check<'_> {
         document.require_safe_life(self.genesis.window_blocks)?;
         let height = self.require_live(light).await?;
         let (frozen, mut is_unpaid) = (light.frozen_record(document.sender).await?, true);
-        if let Some(keys) = document.new_keys() {
-            require_unreplaced(light, keys).await?;
-        }
+        document.check_new_holders(light).await?;
         if document.is_fresh(payroll, frozen) {
             // Under version 5 a draft stays live once it is paid.
             is_unpaid = frozen.is_none();
