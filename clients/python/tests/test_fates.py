@@ -56,9 +56,11 @@ class Front(httpx.HTTPTransport):
         return httpx.Response(200, json=answer)
 
 
-def fronted(network, answer, *names):
+def fronted(network, answer, *names, patience_s=60):
     nodes = [f"{network.urls[0]}/{name}" for name in names]
-    return Client(network.genesis, nodes, transport=Front(answer), timeout_s=300, patience_s=60)
+    return Client(
+        network.genesis, nodes, transport=Front(answer), timeout_s=300, patience_s=patience_s
+    )
 
 
 def refusal(code):
@@ -136,7 +138,7 @@ def test_a_rival_with_another_time_ends_the_call_though_other_nodes_are_busy(tmp
                 assert len(sent) < 10, "it goes on until the rival's hold has lapsed"
             return None
 
-        with fronted(network, answer, "honest", "second", "third") as client:
+        with fronted(network, answer, "honest", "second", "third", patience_s=8) as client:
             client.pay(dated, dated.account, 5, "A", created=created)
             with pytest.raises(NodeError) as raised:
                 client.pay(dated, dated.account, 5, "A", created=created + timedelta(seconds=1))
@@ -249,7 +251,7 @@ def test_an_old_proof_does_not_keep_an_ended_hold_open(network, bank):
         hold = other.hold(bank, bank.account, 5, "A", seconds=3600).order.id
         answer = replaying(network, "/v1/status", f"/v1/holds/{hold.hex()}")
         other.decline_hold(bank, hold)
-    with fronted(network, answer, "honest", "liar") as client:
+    with fronted(network, answer, "honest", "second", "liar") as client:
         assert client.hold_state(hold).state == "declined"
 
 

@@ -21,7 +21,7 @@ class Interrupter(httpx.HTTPTransport):
         self.opened, self.first = threading.Event(), threading.Lock()
 
     def handle_request(self, request):
-        if request.method == "POST":
+        if request.url.path == "/v1/transfers":
             if self.first.acquire(blocking=False):
                 signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
             self.opened.wait(10)

@@ -234,7 +234,7 @@ def test_a_list_that_is_retried_with_another_created_does_not_outwait_the_hold(c
         return [it._replace(created=datetime.now(UTC)) for it in rows(shop, 2)]
 
     wait_for(client, client.pay_many(dated, dated_now())[0].height + 5)
-    with pytest.raises(NodeError, match=r"conflict|stale"):
+    with pytest.raises(NodeError, match=r"reused|stale"):
         client.pay_many(dated, [*dated_now(), Payment(shop, 0, "NEW", created=datetime.now(UTC))])
     assert client.account(dated.account).balance == 498
 
