@@ -114,6 +114,11 @@ pub struct Standings {
     /// These can only receive.
     #[schema(value_type = Vec<String>)]
     pub frozen: Vec<AccountId>,
+    /// For each id in turn, the asset in which it can be paid now. It is null if the account does not
+    /// exist, or if its issuer has stopped credits to it.
+    #[serde(default)]
+    #[schema(value_type = Vec<Option<u16>>)]
+    pub takes: Vec<Option<AssetId>>,
 }
 
 /// All of an account's entries from the height `from` through the height `through`.

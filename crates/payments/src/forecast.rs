@@ -70,8 +70,11 @@ impl Forecast {
         assert!(height <= through, "a long order must follow only orders that were searched");
         let open = || payroll.rows.iter().zip(&fates).filter(|(_, fate)| fate.is_open());
         let receivers: HashSet<_> = open().map(|(row, _)| row.to).collect();
-        let mut standings =
-            light.said_standings(&Vec::from_iter(receivers), || notify(Notice::Progress)).await?;
+        let mut standings = light
+            .said_standings(&Vec::from_iter(receivers), account.standing.asset(), || {
+                notify(Notice::Progress)
+            })
+            .await?;
         // An opening is alone in its list.
         let role =
             payroll.payments.first().map_or(Role::Payer, |it| it.order(sender, height).role(0));
@@ -112,8 +115,13 @@ impl Forecast {
                  begun, under the reference {}, and no row names that payment",
                 duplicates[&place]
             )),
-            None => (standings[&payroll.rows[place].to] == Standing::Unknown)
-                .then(|| Reason::UnknownReceiver.to_string()),
+            None => match (standings[&payroll.rows[place].to], &payroll.payments[place].action) {
+                (Standing::Unknown, _) => Some(Reason::UnknownReceiver.to_string()),
+                (Standing::Unpayable(reason), Action::Pay { .. } | Action::Hold { .. }) => {
+                    Some(reason.to_string())
+                }
+                _ => None,
+            },
         };
         let problems = (0..fates.len()).filter_map(|at| Some((at, problem(at)?))).collect();
         let is_frozen = open().next().is_some() && is_frozen(light, &account).await?;

@@ -76,7 +76,7 @@ impl Period {
         // A range that ends in the past is as true on a halted chain, so it needs no current tip.
         let tip = match self.to {
             Some(End::Height(to)) if light.time(to).await.is_ok() => light.height().max(to),
-            _ => light.tip().await?.height,
+            _ => light.present().await?.height,
         };
         let no_block = || Error::bad_input("no block has a time in that period");
         let from = match self.from {

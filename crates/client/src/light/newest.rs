@@ -9,7 +9,7 @@ use futures_util::future::{OptionFuture, join_all};
 use futures_util::stream::FuturesUnordered;
 use keyturn_api::paths::{self, fill};
 use keyturn_api::{AccountRecord, ErrorCode, StateQuery, Status, Supply};
-use keyturn_chain::{Account, AccountId, AccountProof, Header, Height};
+use keyturn_chain::{Account, AccountId, AccountProof, AssetId, Header, Height, Reason};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -35,6 +35,9 @@ pub enum Standing {
     Open,
     /// It receives, but cannot pay or rekey.
     Frozen,
+    /// It is of another asset than the payer, or its issuer has stopped credits to it. Only
+    /// [`Light::said_standings`] tells that.
+    Unpayable(Reason),
 }
 
 impl Standing {
@@ -157,11 +160,18 @@ impl Light {
     }
 
     /// As [`Self::said_standing`], from the first node that proves that the account exists.
-    pub(super) async fn proved_standing(&self, id: AccountId) -> Result<Standing> {
+    pub(super) async fn proved_standing(&self, id: AccountId, asset: AssetId) -> Result<Standing> {
         let read = async |node: Node| {
             let record = self.account_record(&node, id).await?;
-            let standing = Standing::of_known(record.frozen);
-            let (header, _) = proof_in(record, &node, id)?;
+            let is_frozen = record.frozen;
+            let (header, proof) = proof_in(record, &node, id)?;
+            let standing = match proof.account.standing {
+                it if it.asset() != asset => Standing::Unpayable(Reason::WrongAsset),
+                it if it.suspension().stops_credits() => {
+                    Standing::Unpayable(Reason::ReceiverSuspended)
+                }
+                _ => Standing::of_known(is_frozen),
+            };
             self.confirm(&node, &header, Duration::ZERO).await.map(|()| standing)
         };
         self.first_standing(read).await

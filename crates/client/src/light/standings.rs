@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keyturn_api::{Standings, StandingsQuery, paths};
-use keyturn_chain::AccountId;
+use keyturn_chain::{AccountId, AssetId};
 use tokio::time::{Duration, Instant, sleep, timeout_at};
 
 use super::{Light, MAX_LAG, READ_PATIENCE, Standing};
@@ -19,13 +19,19 @@ const GRACE: Duration = Duration::from_secs(2);
 type Said = HashMap<AccountId, Standing>;
 
 impl Light {
-    /// As [`Self::said_standing`] for each of `ids`, in few requests. `progress` is called after each answer.
-    /// An account counts as open only if that is proved, or if all nodes agree on it.
-    pub async fn said_standings(&self, ids: &[AccountId], progress: impl Fn()) -> Result<Said> {
+    /// As [`Self::said_standing`] for each of `ids` as a receiver of `asset`, in few requests. `progress` is
+    /// called after each answer. An account counts as open only if that is proved, or if all nodes agree on it.
+    pub async fn said_standings(
+        &self,
+        ids: &[AccountId],
+        asset: AssetId,
+        progress: impl Fn(),
+    ) -> Result<Said> {
         let mut said = Said::new();
         // A few take one round trip anyway. And a list is not answered from a state that is stale.
         if ids.len() > REQUESTS_AT_ONCE && !self.0.options.allow_stale {
-            let lists = ids.chunks(StandingsQuery::MAX_IDS).map(|ids| self.standings_in_list(ids));
+            let lists =
+                ids.chunks(StandingsQuery::MAX_IDS).map(|ids| self.standings_in_list(ids, asset));
             let mut lists = stream::iter(Vec::from_iter(lists)).buffer_unordered(REQUESTS_AT_ONCE);
             while let Some(list) = lists.next().await.flatten() {
                 said.extend(list);
@@ -34,7 +40,10 @@ impl Light {
         }
         let rest = Vec::from_iter(ids.iter().copied().filter(|id| !said.contains_key(id)));
         let rest = rest.into_iter().map(async |id| {
-            self.proved_standing(id).await.map(|standing| (id, standing)).inspect(|_| progress())
+            self.proved_standing(id, asset)
+                .await
+                .map(|standing| (id, standing))
+                .inspect(|_| progress())
         });
         let rest: Said =
             stream::iter(rest).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await?;
@@ -42,8 +51,8 @@ impl Light {
         Ok(said)
     }
 
-    /// Those of `ids` on whose existence the nodes agree. `None` if one does not answer.
-    async fn standings_in_list(&self, ids: &[AccountId]) -> Option<Said> {
+    /// Those of `ids` that all nodes call unknown, or all call payable. `None` if one does not answer.
+    async fn standings_in_list(&self, ids: &[AccountId], asset: AssetId) -> Option<Said> {
         let mut lists = self.lists_of_all(ids).await?;
         if lists.iter().any(|list| !list.unknown.is_empty()) {
             // An account may have been opened through a node that is a moment ahead.
@@ -55,7 +64,14 @@ impl Light {
                 0 => Some((*id, Standing::of_known(lists.iter().any(|it| it.frozen.contains(id))))),
                 denials => (denials == lists.len()).then_some((*id, Standing::Unknown)),
             };
-        Some(ids.iter().filter_map(agreed).collect())
+        // Nodes of earlier releases do not say what an account takes.
+        let takes =
+            |at: usize| lists.iter().all(|it| it.takes.get(at).is_none_or(|it| *it == Some(asset)));
+        let said = ids
+            .iter()
+            .enumerate()
+            .filter_map(|(at, id)| agreed(id).filter(|it| it.1 == Standing::Unknown || takes(at)));
+        Some(said.collect())
     }
 
     /// Each node's answer. `None` if one is missing, since that node may be the only honest one.

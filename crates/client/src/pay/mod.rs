@@ -15,7 +15,7 @@ use std::ops::RangeInclusive;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use keyturn_api::ErrorCode;
-use keyturn_chain::{AccountId, Action, Details, Height, Order, Receipt, Reference};
+use keyturn_chain::{AccountId, Action, Details, Height, Order, Outcome, Receipt, Reference};
 use keyturn_crypto::Rule;
 
 pub use self::drawn::Drawn;
@@ -309,6 +309,9 @@ impl Tally<'_> {
         }
         match ending {
             Ending::Committed(receipt) => Some(self.own(place, Record::of(&receipt))),
+            Ending::Rival { receipt, .. } if self.payments.list[place].is_hold_of(&receipt) => {
+                Some(Paid::Before(Record::of(&receipt)))
+            }
             Ending::Rival { receipt, valid } => {
                 let (used, created) =
                     (receipt.header.height, receipt.transfer.order.details.created);
@@ -321,7 +324,17 @@ impl Tally<'_> {
                     false => Paid::Refused(Error::Reused { used, last_valid, first, created }),
                 })
             }
-            Ending::Logged(sent) => Some(self.judge(place, &sent, None)),
+            Ending::Logged(sent) => {
+                Some(match (self.judge(place, &sent, None), &self.payments.list[place].action) {
+                    // Only its receipt tells another hold from this one with another count of blocks.
+                    (Paid::Conflict(first), Action::Hold { .. })
+                        if first.outcome == Outcome::Held =>
+                    {
+                        Paid::Refused(Error::NoReceipt(first))
+                    }
+                    (paid, _) => paid,
+                })
+            }
             // A new signature would get the same answer for a whole window.
             Ending::OutOfTurn(error) if self.is_dated() => Some(Paid::Refused(error)),
             Ending::Outdated | Ending::OutOfTurn(_) => None,
@@ -385,6 +398,19 @@ impl Payment {
     ) -> Option<Order> {
         let step = |it: &Self| it.order(sender, last_valid).step().expect("each is a leg");
         Order::atomic(sender, last_valid, &Vec::from_iter(payments.into_iter().map(step)))
+    }
+
+    /// Whether `receipt` is of this hold, but for its count of blocks. People give a hold a time, so
+    /// that count changes with the block time.
+    fn is_hold_of(&self, receipt: &Receipt) -> bool {
+        let Order { mut action, details, .. } = receipt.transfer.order.clone();
+        let (Action::Hold { blocks, .. }, Action::Hold { blocks: own, .. }) =
+            (&mut action, &self.action)
+        else {
+            return false;
+        };
+        *blocks = *own;
+        (&action, &details) == (&self.action, &self.details)
     }
 
     /// The order that makes this payment alone.

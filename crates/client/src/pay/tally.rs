@@ -10,7 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_api::ErrorCode;
-use keyturn_chain::{AccountId, Checkpoint, Header, Height, Life, Order, Reference};
+use keyturn_chain::{
+    AccountId, Action, Checkpoint, Header, Height, Life, Order, Outcome, Reference,
+};
 use keyturn_crypto::Hash;
 use tokio::time::Instant;
 
@@ -383,6 +385,14 @@ impl<'a> Tally<'a> {
                     };
                     paid = self.judge(place, sent, after.clone());
                     afters.insert(record.height, after);
+                }
+                let payment = &self.payments.list[place];
+                if let (Paid::Conflict(_), Action::Hold { .. }) = (&paid, &payment.action) {
+                    paid = match self.light.receipt_of(record).await {
+                        Ok(receipt) if payment.is_hold_of(&receipt) => Paid::Before(*record),
+                        Err(error) if record.outcome == Outcome::Held => Paid::Refused(error),
+                        _ => paid,
+                    };
                 }
                 let is_former = sent.reference != self.payments.list[place].reference;
                 if is_former {

@@ -16,7 +16,7 @@ fn reading_accounts(light: Light, id: AccountId) {
         let (account, height) = light.account(id).await?;
         light.account_with_block(id).await?;
         light.said_standing(id).await?;
-        light.said_standings(&[id], || ()).await?;
+        light.said_standings(&[id], Default::default(), || ()).await?;
         light.is_said_to_exist(id).await?;
         light.is_said_to_be_frozen(id).await?;
         light.may_be_frozen(id).await?;

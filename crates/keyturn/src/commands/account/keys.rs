@@ -215,7 +215,8 @@ fn add_keys(store: &dyn KeyStore, wallet: &Path, suite: Suite) -> Result<Signer>
 /// Sends a change of keys. It is signed here, since a token can fail to sign.
 async fn send(light: &Light, wallet: &Wallet, signer: &Signer, change: Payment) -> Result<Report> {
     let client = Client::start_briefly(light.clone());
-    let payments = Payments { list: std::slice::from_ref(&change), former: &[], search: None };
+    let (list, search) = (std::slice::from_ref(&change), wallet.search(Default::default()));
+    let payments = Payments { list, former: &[], search: Some(&search) };
     let send = async {
         loop {
             let height = light.height();

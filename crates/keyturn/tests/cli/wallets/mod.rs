@@ -1,5 +1,7 @@
 //! A bank's mishaps: retries on pruning nodes, wrong paths, rotated files, interrupts and damage.
 
+#[cfg(feature = "protocol-2")]
+mod agreement;
 mod damage;
 #[cfg(feature = "protocol-2")]
 mod dated;

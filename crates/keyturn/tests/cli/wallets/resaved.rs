@@ -49,3 +49,14 @@ fn a_split_that_would_push_a_month_into_the_amount_is_no_risk() {
     save("Jan");
     assert_eq!(sandbox.run(&format!("{PAY} --dry-run")).0, 0, "it is refused");
 }
+
+/// A hash does not show which text is under it, so only a bounded set of spellings can be searched for.
+#[test]
+#[should_panic(expected = "it is paid again")]
+fn known_limit_a_reference_finds_what_release_0_3_paid_with_any_number_of_separators() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference INV-1;;;;;");
+    write(&sandbox, "to,amount,reference\nTO,1,INV-1\n");
+    sandbox.run(PAY);
+    assert_eq!(balance(&sandbox), 999, "it is paid again");
+}

@@ -75,7 +75,10 @@ pub async fn standings(
     reader.ledger(|ledger| {
         let statuses = ledger.state.governance().statuses();
         for id in ids {
-            match ledger.state.account(&id) {
+            let account = ledger.state.account(&id);
+            let open = account.as_ref().filter(|it| !it.standing.suspension().stops_credits());
+            standings.takes.push(open.map(|it| it.standing.asset()));
+            match account {
                 None => standings.unknown.push(id),
                 Some(account) if is_frozen(statuses, &account.keys) => standings.frozen.push(id),
                 Some(_) => {}

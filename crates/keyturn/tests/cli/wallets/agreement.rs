@@ -1,0 +1,155 @@
+//! A look-up, a repeat and a dry run agree with what the chain does.
+
+use keyturn::commands::block_on;
+use keyturn::localnet::Localnet;
+use keyturn_api::ErrorCode;
+use keyturn_chain::{Action, Amount, Details, Pledge};
+use keyturn_client::{Paid, Payment, ReferenceText, Wallet};
+
+use super::fates::{now, with_dated_bank};
+use super::files_of_payments::write;
+use super::{balance, shell, with_bank};
+use crate::current_state::frozen;
+use crate::operators::{activation, api, pass};
+use crate::relay::{Fault, Relay};
+use crate::support::{Sandbox, quick};
+
+const HOLD: &str = "transfer --from bank --to test:1 --amount 5 --hold 600 --reference H";
+
+fn enact(sandbox: &Sandbox, net: &Localnet, change: &str) {
+    activation(sandbox, net, &pass(sandbox, 0..1, change));
+}
+
+fn id(sandbox: &Sandbox, account: &str) -> String {
+    sandbox.ok(&format!("account show {account}"))["id"].as_str().unwrap().to_owned()
+}
+
+#[test]
+fn a_hold_keeps_its_answer_after_a_change_of_the_block_time_and_is_looked_up_with_its_end() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let hold = sandbox.ok(HOLD)["id"].take();
+    enact(&sandbox, &net, "--block-ms 150");
+    assert_eq!(sandbox.ok(HOLD)["id"], hold);
+    sandbox.fails("conflict", &HOLD.replace("--amount 5", "--amount 6"));
+    let get = "receipt get --from bank --reference H --to test:1 --amount 5";
+    assert_eq!(sandbox.run(get).0, 1);
+    sandbox.ok(&format!("hold accept {} --from test:1", hold.as_str().unwrap()));
+    assert_eq!([HOLD, get].map(|it| sandbox.ok(it)["state"].take()), ["accepted"; 2]);
+}
+
+#[test]
+#[should_panic(expected = "its end is lost")]
+fn known_limit_the_end_of_a_hold_is_known_once_its_blocks_are_pruned() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let hold = sandbox.ok(HOLD)["id"].as_str().unwrap().to_owned();
+    sandbox.ok(&format!("hold accept {hold} --from test:1"));
+    let gone = Relay::new(api(&net, 0), "statement|/transfers/", Fault::Refuse(ErrorCode::Pruned));
+    let (_, shown) = sandbox.run(&format!("hold show {hold} --node {}", gone.url));
+    assert_eq!(shown["state"], "accepted", "its end is lost");
+}
+
+#[test]
+fn a_node_that_is_behind_does_not_call_an_ended_hold_held() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let hold = sandbox.ok(HOLD)["id"].as_str().unwrap().to_owned();
+    let behind = Relay::new(api(&net, 0), "/status", frozen());
+    sandbox.ok(&format!("hold show {hold} --node {}", behind.url));
+    sandbox.ok(&format!("hold decline {hold} --from test:1"));
+    sandbox.forget_anchors();
+    // As a real node, it confirms no read of the present state.
+    let unconfirmed = Fault::Refuse(ErrorCode::CatchingUp);
+    let behind = Relay::new(&behind.url, "/holds/|/accounts/0000000000", unconfirmed);
+    let (_, shown) = sandbox.run(&format!("hold show {hold} --timeout 3 --node {}", behind.url));
+    assert_ne!(shown["state"], "held");
+}
+
+#[test]
+fn one_busy_answer_does_not_let_an_old_state_win_and_a_fetched_receipt_rules_that_out() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let stale = Relay::new(api(&net, 0), "/accounts/", frozen());
+    let show = |nodes: &str| sandbox.run(&format!("account show bank --node {nodes}")).1;
+    show(&stale.url);
+    sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference A");
+    sandbox.forget_anchors();
+    let busy = Fault::Times(1, Fault::Refuse(ErrorCode::Busy).into());
+    let busy = Relay::new(api(&net, 0), "/accounts/", busy);
+    show(&format!("{},{}", stale.url, busy.url));
+    assert!(busy.requests("/accounts/").len() > 1);
+    sandbox.ok("receipt get --from bank --reference A");
+    assert_ne!(show(&format!("{} --timeout 2", stale.url))["balance"], "1000");
+}
+
+#[test]
+fn a_logged_use_of_a_reference_hides_no_dated_one() {
+    let (sandbox, net) = with_dated_bank(40);
+    sandbox.run("account issue --from bank --amount 1 --reference A");
+    crate::support::wait_blocks(&net, 0, 42);
+    let pay = "transfer --from bank --to test:1 --amount 1 --reference A --created";
+    let paid = sandbox.ok(&format!("{pay} {}", now(&sandbox)));
+    let found = sandbox.ok("receipt get --from bank --reference A");
+    assert_eq!((&found["id"], found["outcomes"].as_array().unwrap().len()), (&paid["id"], 2));
+}
+
+#[test]
+fn a_suspended_receiver_stops_a_short_file_and_a_long_one() {
+    let mut init = quick(1);
+    init.accounts = Some(140);
+    let (sandbox, net) = with_bank(&init);
+    enact(&sandbox, &net, "--asset EUR --decimals 2 --issuer test:0");
+    sandbox.ok("account suspend test:1 --from test:0 --only credits");
+    let accounts = keyturn::test_accounts::TestAccounts::read(&sandbox.path("net")).unwrap();
+    for count in [2, 140] {
+        let rows =
+            String::from_iter((0..count).map(|it| format!("{},1,PAY-{it}\n", accounts.id(it))));
+        write(&sandbox, &format!("to,amount,reference\n{rows}"));
+        assert_eq!(sandbox.run("pay day.csv --from bank --dry-run").1["problems"], 1);
+        assert_eq!(sandbox.run("pay day.csv --from bank").0, 1);
+    }
+    assert_eq!(balance(&sandbox), 1000);
+}
+
+#[test]
+fn a_leg_from_the_settler_to_itself_is_not_counted_as_spent() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let (bank, payer) = (id(&sandbox, "bank"), id(&sandbox, "test:2"));
+    write(
+        &sandbox,
+        &format!("from,to,amount\n{payer},{bank},1\n{bank},{bank},900\n{bank},TO,900\n"),
+    );
+    sandbox.ok("terms draw day.csv --name CYCLE --settler bank --out terms");
+    sandbox.ok("terms hold terms --from test:2 --seconds 600");
+    sandbox.ok("terms settle terms --from bank");
+}
+
+#[test]
+fn failed_terms_still_warn_of_an_unbound_hold_and_a_frozen_settler_blocks_others() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let (bank, payer) = (id(&sandbox, "bank"), id(&sandbox, "test:2"));
+    write(&sandbox, &format!("from,to,amount\nTO,{bank},1\n{payer},{bank},1\n"));
+    for name in ["A", "B"] {
+        sandbox.ok(&format!("terms draw day.csv --name {name} --settler bank --out {name}"));
+    }
+    sandbox.ok("transfer --from test:1 --to bank --amount 1 --hold 600 --reference A/1");
+    sandbox.ok("transfer --from test:2 --to bank --amount 2 --reference A/2");
+    assert!(shell(&sandbox, "! keyturn terms check A").contains("may be paid"));
+    enact(&sandbox, &net, "--classical-accounts frozen");
+    assert_eq!(sandbox.run("terms check B").1["state"], "blocked");
+}
+
+#[test]
+fn the_rejected_end_of_a_made_up_hold_does_not_pass_for_anothers_payment() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let [sender, receiver] = ["test:2", "test:1"].map(|it| id(&sandbox, it).parse().unwrap());
+    let [reference, own] =
+        ["INV-1", "any"].map(|it| it.parse::<ReferenceText>().unwrap().reference());
+    let pledge = Pledge { sender, reference, receiver, amount: Amount(5), details: Details::NONE };
+    let forged = block_on(async {
+        let next = Wallet::open(&sandbox.path("bank"))?.next_payment(&sandbox.light(&net)).await?;
+        Ok(next.send(Payment::new(own, Action::Accept(pledge.into())), &[], None).await?)
+    });
+    let Paid::Now(forged) = forged.unwrap() else { panic!("it has no receipt") };
+    sandbox.ok(&format!("receipt get {} --allow-rejected --out proof", forged.id));
+    for claim in ["--from test:2", "--reference INV-1", "--to test:1", "--amount 5"] {
+        sandbox.fails("invalid", &format!("receipt verify proof --allow-rejected {claim}"));
+    }
+}
