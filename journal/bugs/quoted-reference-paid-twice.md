@@ -1,0 +1,16 @@
+# A reference was paid with its quotes, and again without them
+
+**Found by** a reviewer of the known limits. It showed at honest nodes, on any network that began at protocol version 5.
+
+**Cause.** Such a network was asked for no former spelling, though `transfer` and the gateway still took quoted references.
+
+**Fix.** No new payment is made under a reference in quotes. It is looked up first, since refusing one that is paid would have its caller drop the quotes and pay again. Wallets ask the log for former spellings on every network.
+
+**Cost.** A `transfer` from a lasting account takes one more request to each node.
+
+**Left.** A gateway does not ask the log for the quoted form, so it pays again what release 0.4.0 paid in quotes under version 5, if its caller drops them.
+That look-up was not built. It would put a request to every node, and the wait for a silent one, before each bulk.
+
+**Tests.** `a_quoted_reference_gets_its_first_outcome_and_makes_no_new_payment` and `a_network_that_began_at_version_5_is_asked_for_former_spellings_too`.
+
+**Expected to fail:** `known_limit_a_gateway_finds_what_an_earlier_release_paid_in_quotes_under_version_5`.
