@@ -81,6 +81,9 @@ impl Light {
     /// As [`Self::tip`], from nodes that have confirmed with their peers that no block is newer. So it
     /// is not below any receipt that was given before the call.
     pub async fn present(&self) -> Result<Header> {
+        if self.0.options.allow_stale {
+            return self.tip().await;
+        }
         let claim = async |node: &Node| {
             // Any read of an account waits for that confirmation, and the status does not.
             match self.account_record(node, AccountId::default()).await {

@@ -132,7 +132,10 @@ impl Story {
                     sandbox.ok(&format!("account {verb} dated --from lasting --reference {verb}"));
                 }
             }
-            Event::Rekey => _ = sandbox.ok(&format!("account rekey {sender} --suite classical")),
+            Event::Rekey => {
+                _ = sandbox
+                    .ok(&format!("account rekey {sender} --without-backup --suite classical"))
+            }
             Event::Window => wait_blocks(&self.net, 0, 42),
             Event::Handover => _ = sandbox.ok("localnet migrate --dir net --suite hybrid"),
         }

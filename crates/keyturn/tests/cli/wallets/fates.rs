@@ -170,7 +170,7 @@ fn a_quoted_reference_gets_its_first_outcome_and_makes_no_new_payment() {
     let (sandbox, _net) = with_bank(&quick(1));
     let (first, options) = (pay_quoted(&sandbox, "old"), "--from bank --to test:1 --amount 1");
     assert_eq!(sandbox.ok(&format!("transfer {options} --reference \"old\""))["id"], first["id"]);
-    for command in ["payment draft --out draft", "transfer --draft draft"] {
+    for command in ["payment draft --out draft", "transfer --draft draft", "transfer"] {
         let said = sandbox.fails("bad_input", &format!("{command} {options} --reference \"new\""));
         assert!(said.contains(&quoted("new")), "{said}");
     }

@@ -168,7 +168,7 @@ fn on_a_pruning_node_a_wallet_pays_by_every_command_and_its_backup_stops() {
     let (sandbox, net) = with_bank(&Init { body_blocks: Some(1), ..version_4(short_window(1)) });
     shell(&sandbox, "cp -a bank backup");
     sandbox.ok(&pay("bank", "rent"));
-    sandbox.ok("account rekey bank --suite hybrid");
+    sandbox.ok("account rekey bank --without-backup --suite hybrid");
     sandbox.forget_anchors();
     let sign = |options: &str| {
         sandbox

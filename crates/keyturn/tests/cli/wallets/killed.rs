@@ -59,7 +59,40 @@ fn a_transfer_with_no_reference_is_paid_once_though_no_note_of_it_is_left() {
 
 #[test]
 fn a_wallet_that_was_killed_goes_on_though_nodes_have_pruned_its_order() {
-    let (sandbox, net) = with_bank(&at_version(5, quick(1)));
+    [4, 5].into_iter().for_each(kill_and_prune);
+}
+
+#[test]
+fn a_killed_rekey_is_noted_in_the_wallet_itself() {
+    let (sandbox, net) = with_bank(&at_version(4, quick(1)));
+    kill_during(&sandbox, &net, "account rekey bank --without-backup --suite hybrid");
+    sandbox.forget_anchors();
+    let gone = pruned(&net);
+    sandbox.ok(&format!("{PAY} 1 --reference rent --node {}", gone.url));
+}
+
+#[test]
+fn a_killed_order_is_joined_with_later_ones_that_a_node_still_has() {
+    let (sandbox, net) = with_bank(&at_version(4, quick(1)));
+    shell(&sandbox, "cp -a bank copy");
+    kill_during(&sandbox, &net, &format!("{PAY} 1 --reference rent"));
+    let first = height(&net, 0) + 1;
+    let gone = Relay::new(api(&net, 0), HISTORY, Fault::PrunedBelow(first));
+    let say_so = Fault::Edit(Arc::new(move |status| {
+        let mut status: serde_json::Value = serde_json::from_slice(&status).unwrap();
+        status["earliest"]["bodies"] = first.into();
+        status.to_string().into_bytes()
+    }));
+    let gone = Relay::new(&gone.url, "/v1/status", say_so);
+    sandbox.ok("transfer --from copy --to test:1 --amount 1 --reference tax");
+    for reference in ["fee", "tax", "rent"] {
+        sandbox.ok(&format!("{PAY} 1 --reference {reference} --node {}", gone.url));
+    }
+    assert_eq!(balance(&sandbox), 997);
+}
+
+fn kill_and_prune(version: u16) {
+    let (sandbox, net) = with_bank(&at_version(version, quick(1)));
     crate::paying::write_payments(&sandbox, 3);
     for (name, command, expected) in [
         ("a", format!("{PAY} 10 --reference rent"), 989),

@@ -125,7 +125,10 @@ fn a_period_with_no_end_is_not_closed_and_a_reversed_range_is_named() {
 #[test]
 fn a_rekey_says_to_back_up_and_an_older_backup_says_what_it_lacks() {
     let (sandbox, _net) = with_bank(&quick(1));
-    let printed = shell(&sandbox, "cp -a bank old; keyturn account rekey bank --suite hybrid");
+    let printed = shell(
+        &sandbox,
+        "cp -a bank old; keyturn account rekey bank --without-backup --suite hybrid",
+    );
     assert!(printed.contains("back up bank now"), "{printed}");
     let lack = sandbox.fails("missing_key", "transfer --from old --to test:1 --amount 1");
     assert!(lack.contains("newer than its last rekey"), "{lack}");
@@ -146,7 +149,7 @@ fn the_library_puts_no_key_file_in_the_wallet_of_a_token() {
 #[test]
 fn a_wallet_that_lacks_the_keys_fails_a_dry_run_and_leaves_no_row_in_doubt() {
     let (sandbox, _net) = with_bank(&quick(1));
-    shell(&sandbox, "cp -a bank old; keyturn account rekey bank --suite hybrid");
+    shell(&sandbox, "cp -a bank old; keyturn account rekey bank --without-backup --suite hybrid");
     crate::paying::write_payments(&sandbox, 2);
     sandbox.fails("missing_key", "pay day.csv --from old --dry-run");
     assert!(sandbox.fails("missing_key", "pay day.csv --from old").ends_with("sent nothing"));
@@ -169,7 +172,7 @@ fn a_hang_up_does_not_end_a_payment_under_nohup() {
 #[test]
 fn a_rekey_seals_no_key_under_a_passphrase_that_the_wallet_does_not_have() {
     let (sandbox, _net) = with_bank(&quick(1));
-    let rekey = "keyturn account rekey bank --suite hybrid";
+    let rekey = "keyturn account rekey bank --without-backup --suite hybrid";
     let said = shell(&sandbox, &format!("! KEYTURN_PASSPHRASE=1234 {rekey}"));
     assert!(said.contains("not under it"), "{said}");
     shell(&sandbox, &format!("export KEYTURN_PASSPHRASE=1234; keyturn key encrypt bank; {rekey}"));
@@ -178,10 +181,13 @@ fn a_rekey_seals_no_key_under_a_passphrase_that_the_wallet_does_not_have() {
 #[test]
 fn a_rekey_whose_keys_another_copy_has_replaced_reports_no_success() {
     let (sandbox, net) = with_bank(&quick(1));
-    let overtake =
-        meanwhile(&sandbox, "cp -a bank copy; keyturn account rekey copy --suite classical");
+    let overtake = meanwhile(
+        &sandbox,
+        "cp -a bank copy; keyturn account rekey copy --without-backup --suite classical",
+    );
     let slow = Relay::new(&net.network.validators[0].api, "/v1/transfers", overtake);
-    let rekey = format!("account rekey bank --suite classical --node {}", slow.url);
+    let rekey =
+        format!("account rekey bank --without-backup --suite classical --node {}", slow.url);
     assert!(sandbox.fails("missing_key", &rekey).contains("Keep every copy"));
 }
 
@@ -189,8 +195,10 @@ fn a_rekey_whose_keys_another_copy_has_replaced_reports_no_success() {
 fn a_failed_read_does_not_hide_that_a_rekey_was_overtaken() {
     for (failures, code) in [(1, "missing_key"), (usize::MAX, "timeout")] {
         let (sandbox, net) = with_bank(&quick(1));
-        let overtake =
-            meanwhile(&sandbox, "cp -a bank copy; keyturn account rekey copy --suite classical");
+        let overtake = meanwhile(
+            &sandbox,
+            "cp -a bank copy; keyturn account rekey copy --without-backup --suite classical",
+        );
         let slow = Relay::new(&net.network.validators[0].api, "/v1/transfers", overtake);
         let (copy, failed) = (sandbox.path("copy"), AtomicUsize::new(0));
         let spoil = Fault::Edit(std::sync::Arc::new(move |answer| {
@@ -198,7 +206,8 @@ fn a_failed_read_does_not_hide_that_a_rekey_was_overtaken() {
             if fails { Vec::new() } else { answer.to_vec() }
         }));
         let front = Relay::new(&slow.url, "/v1/accounts/", spoil);
-        let rekey = format!("account rekey bank --suite classical --node {}", front.url);
+        let rekey =
+            format!("account rekey bank --without-backup --suite classical --node {}", front.url);
         let (_, report) = sandbox.run(&rekey);
         // On a slow machine, even one failure can use up the wait.
         assert!([code, "timeout"].iter().any(|it| report["error"]["code"] == *it), "{report}");
