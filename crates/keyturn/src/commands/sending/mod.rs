@@ -6,14 +6,12 @@ use anyhow::Context;
 use futures_util::FutureExt;
 use keyturn_chain::{Action, Height, Order, Outcome, Reason, Subject};
 use keyturn_client::Error::TooOld;
-use keyturn_client::{
-    Drawn, HoldState, Light, Paid, Payment, Record, ReferenceText, Standing, Wallet,
-};
+use keyturn_client::{Drawn, Light, Paid, Payment, Record, ReferenceText, Standing, Wallet};
 use keyturn_payments::{Error, judge};
 use std::path::PathBuf;
 
 use super::interruptible;
-use super::receipt::{report_receipt, report_subject, report_without_receipt};
+use super::receipt::{report_receipt, report_subject, report_without_receipt, with_end_of_hold};
 use super::unfinished::Unfinished;
 use crate::destination::Destination;
 use crate::failure::{Result, code_of, failure};
@@ -74,6 +72,9 @@ impl Sending {
                 let payment =
                     Payment { reference, action: action.clone(), details: details.clone() };
                 next.require_fit(&payment).await?;
+                if let Some(text) = named {
+                    next.require_unquoted(text, &payment).await?;
+                }
                 let running = notes.map(|it| it.begin(reference)).transpose()?;
                 in_doubt = Some(reference);
 
@@ -205,18 +206,11 @@ pub async fn report_paid(
             record.id
         )
     };
-    let mut report = report.await.with_context(committed)?.with_field("earlier", is_earlier);
-    if is_earlier {
-        report = report.headed("this payment was made before, and is not made again");
-        let unknown = || format!("the hold {} was made before, and may have ended", record.id);
-        if let Some(end) = light.end_of(&record).await.with_context(unknown)? {
-            let (outcome, state) = (end.outcome, HoldState::Ended(end));
-            return Ok(report
-                .headed(&format!("the hold is {} since block {}", state.name(), state.height()))
-                .with_field("state", state.name())
-                .with_field("outcome", judge(&Paid::Now(Record { outcome, ..record })).0)
-                .ok_if(outcome == Outcome::Settled));
-        }
+    let report = report.await.with_context(committed)?.with_field("earlier", is_earlier);
+    let report = report.ok_if(!record.outcome.is_rejected());
+    if !is_earlier {
+        return Ok(report);
     }
-    Ok(report.ok_if(!record.outcome.is_rejected()))
+    let report = report.headed("this payment was made before, and is not made again");
+    with_end_of_hold(light, report, &record).await
 }
