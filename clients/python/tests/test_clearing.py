@@ -576,7 +576,7 @@ def test_joint_accounts_send_each_other_order_from_here_and_the_command_line(
     there(issuer, "account", "reinstate", to.hex())
     there(issuer, "account", "issue", "--amount", 1000, "--reference", "IN-2")
     for end in ("accept", "decline"):
-        held = there(issuer, "transfer", "--to", to.hex(), "--amount", 8, "--hold", 600)
+        held = there(issuer, "transfer", "--to", to.hex(), "--amount", 8, "--hold", 600, "--again")
         there(member, "hold", end, held)
     rows.write_text(f"to,amount,reference\n{to.hex()},8,E\n{to.hex()},8,F\n")
     there(issuer, "payment", "draft", rows, "--atomic", out="--out")

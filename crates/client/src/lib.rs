@@ -41,7 +41,7 @@ pub use light::{
     Survey,
 };
 pub use lookup::Lookup;
-pub use past::{Attempt, EarlierOrders, History, Point, ProvedState, Search, Signed};
+pub use past::{Attempt, EarlierOrders, History, Point, ProvedState, Search, Signed, UsedNames};
 pub use pay::{Attempts, Counts, Drawn, NextPayment, Paid, Payment, Payments, Teller};
 pub use payer::Payer;
 pub use record::Record;

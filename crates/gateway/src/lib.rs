@@ -1,5 +1,5 @@
 //! A bank's gateway: it pays from one account for callers that speak plain HTTP, and answers only
-//! with what it has verified. It keeps nothing that a payment's safety rests on (journal/gateway.md).
+//! with what it has verified. No repeat of a request rests on anything that it keeps (journal/gateway.md).
 
 pub mod cursor;
 mod messaging;
@@ -22,7 +22,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use keyturn_chain::Height;
-use keyturn_client::{Light, Search, Teller};
+use keyturn_client::{Light, Search, Teller, UsedNames};
 use keyturn_serve::server::{self, TlsAcceptor};
 use keyturn_serve::{Connections, process};
 use tokio::sync::Semaphore;
@@ -50,12 +50,16 @@ const MAX_STATEMENTS: usize = 4;
 /// Under the time after which the server closes a silent connection.
 const READ_TIMEOUT: Duration = Duration::from_secs(50);
 /// How long a gateway that is told to stop waits for the payments that it has taken.
-const STOP_PATIENCE: Duration = keyturn_api::limits::COMMIT_TIMEOUT;
+const STOP_PATIENCE: Duration = READ_TIMEOUT;
 /// Time for answers to reach their sockets.
 const STOP_PAUSE: Duration = Duration::from_millis(250);
+/// How often a dated account's statement is read.
+const NAMES_PERIOD: Duration = Duration::from_secs(2);
 
 pub struct Gateway {
     pub teller: Teller,
+    /// Those of a dated account, which the chain forgets.
+    pub names: Option<UsedNames>,
     /// Where look-ups find the account's orders from before protocol version 5.
     pub search: Search,
     pub messaging: Messaging,
@@ -75,6 +79,8 @@ struct App {
     ends: Semaphore,
     open_holds: OpenHolds,
     queued_reads: Semaphore,
+    /// Each open request that may sign holds a clone.
+    signing: Arc<()>,
 }
 
 impl Gateway {
@@ -92,6 +98,7 @@ impl Gateway {
             times: Times::default(),
             ends: Semaphore::new(MAX_ENDS),
             queued_reads: Semaphore::new(MAX_READS),
+            signing: Arc::default(),
             reads: Semaphore::new(MAX_READS),
             statements: Semaphore::new(MAX_STATEMENTS),
         });
@@ -113,6 +120,14 @@ impl App {
 
     fn light(&self) -> &Light {
         self.teller().light()
+    }
+
+    fn require_ready(&self) -> Answer<()> {
+        self.readiness.check()?;
+        match self.gateway.names.as_ref().is_none_or(UsedNames::is_built) {
+            true => Ok(()),
+            false => Err(Refusal::new(503, "indexing", "it is reading the account's statement")),
+        }
     }
 
     /// Runs a read within the limits on their number and their time.
@@ -140,7 +155,16 @@ impl App {
             (false, Err(error)) => tracing::warn!(%error, "cannot index the account's references"),
             (true, Err(_)) => {}
         };
-        self.light().index_references(self.teller().account(), on_step).await
+        let Some(names) = &self.gateway.names else {
+            return self.light().index_references(self.teller().account(), on_step).await;
+        };
+        loop {
+            on_step(names.catch_up().await);
+            if let Some(height) = names.take_skipped() {
+                tracing::warn!(%height, "the index lacks references that all nodes have pruned");
+            }
+            sleep(NAMES_PERIOD).await;
+        }
     }
 
     async fn finish_after(&self, stop: impl Future) {
@@ -148,7 +172,7 @@ impl App {
         self.readiness.stop();
         tracing::info!(waiting = self.teller().counts().waiting, "stopping");
         let answered = async {
-            while self.teller().counts().waiting > 0 {
+            while Arc::strong_count(&self.signing) > 1 {
                 sleep(STOP_PAUSE).await;
             }
         };

@@ -92,7 +92,7 @@ impl Metrics {
         let indexed = self.indexed_height.load(Relaxed);
         let is_anchored = app.light().checkpoint_status().is_anchored();
         for (name, help, value) in [
-            ("ready", "Whether /readyz passes", app.readiness.check().is_ok().into()),
+            ("ready", "Whether /readyz passes", app.require_ready().is_ok().into()),
             ("anchored", "Whether it has a checkpoint that is not too old", is_anchored.into()),
             ("height", "The newest verified block", app.light().height().0),
             ("indexed_height", "The block that the index of references reaches", indexed),

@@ -32,6 +32,14 @@ impl Refusal {
         Self::new(400, "malformed", cause)
     }
 
+    pub fn undecided() -> Self {
+        Self::new(
+            504,
+            "undecided",
+            "no outcome came in time, and one still may; send the same again",
+        )
+    }
+
     pub fn busy(things: &str) -> Self {
         Self::new(429, "busy", format_args!("too many {things} are under way; send it again"))
     }
@@ -42,6 +50,11 @@ impl Refusal {
             self.status = StatusCode::SERVICE_UNAVAILABLE;
         }
         self
+    }
+
+    /// For a caller with no token. A cause may name accounts and files.
+    pub fn without_details(self) -> Self {
+        Self::new(self.status.as_u16(), &self.body.error.code, "the gateway is not ready")
     }
 
     pub fn with(mut self, add: impl FnOnce(&mut ErrorBody)) -> Self {

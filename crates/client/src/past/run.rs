@@ -52,7 +52,7 @@ impl<T: Item> Run<T> {
         (0..self.pages()).map(|page| self.page(page)).flatten_ok()
     }
 
-    fn pages(&self) -> u64 {
+    pub fn pages(&self) -> u64 {
         self.name.count.div_ceil(T::PER_PAGE as u64)
     }
 
@@ -96,7 +96,7 @@ impl<T: Item> Run<T> {
     }
 
     /// An error of the kind `InvalidData` means damage. Any other may pass.
-    fn page(&self, page: u64) -> io::Result<Vec<T>> {
+    pub fn page(&self, page: u64) -> io::Result<Vec<T>> {
         let mut bytes = [0; PAGE_BYTES];
         let is_whole = match self.file.read_exact_at(&mut bytes, page * PAGE_BYTES as u64) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => false,

@@ -14,7 +14,7 @@ use keyturn_serve::extract::Payload;
 use super::pay::conflict;
 use crate::refusal::{Answer, Refusal};
 use crate::wire::{AtomicAnswer, AtomicRequest, ErrorBody, PaymentRequest};
-use crate::{App, paths};
+use crate::{App, in_time, paths};
 
 /// Room for 256 payments whose references and memos are as long as can be.
 const MAX_ATOMIC_BYTES: usize = 512 << 10;
@@ -33,16 +33,10 @@ pub async fn pay_atomically(
     requests.iter().try_for_each(|it| app.require_not_ahead(it.created))?;
     app.readiness.require_running()?;
     try_join_all(requests.iter().map(|it| app.require_unused(it))).await?;
-    let paying = async {
-        let list = Vec::from_iter(requests.iter().map(PaymentRequest::payment));
-        let texts = Vec::from_iter(requests.iter().map(|it| &it.reference.0));
-        let start = Instant::now();
-        let paid = app.teller().pay_atomically_as(&list, &texts).await;
-        let paid = paid.inspect_err(|error| app.readiness.note(error))?;
-        paid.iter().for_each(|it| app.metrics.count_payment(Some(it), start.elapsed()));
-        app.answer_list(&requests, paid).await
-    };
-    app.read(paying).await.map(Json)
+    let list = Vec::from_iter(requests.iter().map(PaymentRequest::payment));
+    let texts = Vec::from_iter(requests.iter().map(|it| &it.reference.0));
+    let paid = app.pay_list(list.len(), app.teller().pay_atomically_as(&list, &texts)).await?;
+    app.queued_read(app.answer_list(&requests, paid)).await.map(Json)
 }
 
 /// The answer to a list of which `member` has had the outcome `record` without the others.
@@ -63,6 +57,25 @@ fn is_for_another(cause: &Error) -> bool {
 }
 
 impl App {
+    /// Waits for an atomic bulk of `count` payments within the limits of a read, and counts their results.
+    pub(super) async fn pay_list(
+        &self,
+        count: usize,
+        paying: impl Future<Output = keyturn_client::Result<Vec<Paid>>>,
+    ) -> Answer<Vec<Paid>> {
+        let _place = self.reads.try_acquire().map_err(|_| Refusal::busy("reads"))?;
+        let start = Instant::now();
+        let paid = in_time(async { Ok(paying.await) }).await;
+        for place in 0..count {
+            let own = paid.as_ref().ok().map(|all| match all {
+                Ok(all) => all[place].clone(),
+                Err(error) => Paid::Refused(error.clone()),
+            });
+            self.metrics.count_payment(own.as_ref(), start.elapsed());
+        }
+        Ok(paid?.inspect_err(|error| self.readiness.note(error))?)
+    }
+
     async fn answer_list(
         &self,
         requests: &[PaymentRequest],
@@ -74,7 +87,12 @@ impl App {
                 Paid::Now(record) => ended.push((record, request, false)),
                 Paid::Before(record) => ended.push((record, request, true)),
                 Paid::Refused(error) => refused.push((error, request)),
-                Paid::Conflict(it) => return Err(conflict(&it, request.reference.0.reference())),
+                Paid::Conflict(it) => {
+                    return Err(conflict(
+                        &self.up_to_date(it).await?,
+                        request.reference.0.reference(),
+                    ));
+                }
             }
         }
         // Money that has moved matters most to the caller, and so does a proof.

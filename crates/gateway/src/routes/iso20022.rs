@@ -2,16 +2,19 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::extract::State;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::ZonedDateTime;
-use keyturn_chain::{Outcome, Reference};
+use keyturn_api::limits::COMMIT_TIMEOUT;
+use keyturn_chain::{Action, Outcome, Reference};
 use keyturn_client::{Paid, Record, ReferenceText};
 use keyturn_iso20022::{Currency, Ending, Instruction, MAX_BYTES, Message, Proved, Scheme, Status};
 use keyturn_payments::period::now_ms;
 use keyturn_serve::extract::{Payload, typed};
+use tokio::time::timeout;
 
 use super::pay::conflict;
 use crate::refusal::{Answer, Refusal};
@@ -20,6 +23,12 @@ use crate::{App, paths};
 
 pub const XML: &str = "application/xml";
 const RECEIPTS_AT_ONCE: usize = 32;
+/// A message's cancellations leave in waves. The first has this many, and each that takes under
+/// `QUICK_WAVE` beside its blocks is followed by a larger one.
+const FIRST_WAVE: usize = 16;
+const QUICK_WAVE: Duration = Duration::from_secs(2);
+/// Lets a payment's own time limit come first, which counts it as in doubt.
+const GRACE: Duration = Duration::from_secs(1);
 
 /// Pays each transaction of a pacs.008 once, and answers with a pacs.002 once all have their outcome.
 #[utoipa::path(post, path = paths::ISO_20022, tag = "payments", request_body(content = String, content_type = XML), responses(
@@ -37,8 +46,8 @@ pub async fn transfer(State(app): State<Arc<App>>, body: Payload<MAX_BYTES>) -> 
     let read = move || Ok((reader.plan(&body.bytes, &currency)?, body));
     let ((message, plan), _body) = off_thread(read).await?;
     let known = app.known_outcomes(&message, &plan).await?;
-    let records = join_all(plan.iter().zip(known).map(|(it, known)| app.outcome(it, known))).await;
-    let records = records.into_iter().collect::<Answer<Vec<_>>>()?;
+    let records = timeout(COMMIT_TIMEOUT + GRACE, app.outcomes(&plan, known)).await;
+    let records = records.map_err(|_| Refusal::undecided())??;
     let statuses = stream::iter(plan.into_iter().zip(records))
         .map(|(instruction, record)| app.status(instruction, record))
         .buffered(RECEIPTS_AT_ONCE);
@@ -75,7 +84,11 @@ impl App {
         plan: &[Instruction],
     ) -> Answer<Vec<Option<Record>>> {
         let objection = message.objection();
-        let asked = plan.iter().filter(|it| objection.is_some() || it.as_spelled.is_some());
+        // A resend need not sign the cancellations again that have had their outcome.
+        let cancels_many =
+            plan.iter().filter(|it| it.action == Action::Cancel).count() > FIRST_WAVE;
+        let asked =
+            plan.iter().filter(|it| objection.is_some() || cancels_many || it.as_spelled.is_some());
         let asked =
             Vec::from_iter(asked.flat_map(|it| [Some(it.reference), it.as_spelled]).flatten());
         let logged = self.logged(asked).await?;
@@ -110,12 +123,41 @@ impl App {
         Ok(found)
     }
 
-    /// The first outcome of the instruction's reference. It sends the instruction unless that is `known`.
-    async fn outcome(&self, instruction: &Instruction, known: Option<Record>) -> Answer<Record> {
-        if let Some(record) = known {
-            return Ok(record);
+    /// Sends each instruction whose outcome is not `known`. Each cancellation takes a signature, so with
+    /// slow keys a request may end before all are signed. The waves that it has sent then stay done.
+    async fn outcomes(
+        &self,
+        plan: &[Instruction],
+        mut known: Vec<Option<Record>>,
+    ) -> Answer<Vec<Record>> {
+        let open = (0..plan.len()).filter(|&place| known[place].is_none());
+        let (cancelled, paid): (Vec<_>, Vec<_>) =
+            open.partition(|&place| plan[place].action == Action::Cancel);
+        let send = |places: &[usize]| {
+            join_all(Vec::from_iter(places.iter().map(|&place| self.send(&plan[place]))))
+        };
+        let cancelling = async {
+            let (mut ends, mut wave) = (Vec::<Answer<Record>>::new(), FIRST_WAVE);
+            while ends.len() < cancelled.len() && ends.iter().all(Result::is_ok) {
+                let (rest, start) = (&cancelled[ends.len()..], Instant::now());
+                ends.extend(send(&rest[..wave.min(rest.len())]).await);
+                if start.elapsed() < QUICK_WAVE + 2 * self.light().block_time() {
+                    wave *= 4;
+                }
+            }
+            ends
+        };
+        let (of_paid, of_cancelled) = tokio::join!(send(&paid), cancelling);
+        for (&place, end) in paid.iter().zip(of_paid).chain(cancelled.iter().zip(of_cancelled)) {
+            known[place] = Some(end?);
         }
+        Ok(known.into_iter().flatten().collect())
+    }
+
+    /// Gives the first outcome of the instruction's reference.
+    async fn send(&self, instruction: &Instruction) -> Answer<Record> {
         let Instruction { reference, action, details, .. } = instruction;
+        self.require_no_other_time(*reference, None).await?;
         let paying = self.teller().pay_lasting(*reference, action.clone(), details.memo.clone());
         match self.pay(paying).await? {
             Paid::Now(record) | Paid::Before(record) | Paid::Conflict(record) => Ok(record),

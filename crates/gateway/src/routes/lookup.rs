@@ -75,8 +75,9 @@ async fn outcome(app: &App, Name(text): &Name, which: Which) -> Answer<(Record, 
         Found::Outcome(record, subject) => Ok((record, subject)),
         Found::Dated(receipt) => {
             let order = &receipt.transfer.order;
-            let first = PaymentAnswer::of(&Record::of(&receipt), order.reference)
-                .ordering(&order.action, &order.details);
+            let first =
+                PaymentAnswer::of(&app.up_to_date(Record::of(&receipt)).await?, order.reference)
+                    .ordering(&order.action, &order.details);
             let cause = "a payment with a `created` has this reference. Give `created` to look up \
                          such a payment, or send an ISO 20022 message again to learn its status";
             Err(Refusal::new(409, "created_needed", cause).with(|body| body.first = Some(first)))

@@ -100,6 +100,8 @@ async fn admit(State(app): State<Arc<App>>, request: Request, next: Next) -> Res
     } else if is_admitted {
         // The caller that has waited longest has the quietest connection, and must not lose it.
         let (parts, body) = request.into_parts();
+        let _signing = (!parts.method.is_safe() && app.readiness.require_running().is_ok())
+            .then(|| app.signing.clone());
         match connection(&parts).owe() {
             Some(_owed) => next.run(Request::from_parts(parts, body)).await,
             None => Refusal::busy("requests on connections of their own").into_response(),

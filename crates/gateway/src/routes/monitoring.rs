@@ -9,12 +9,12 @@ use keyturn_api::{Health, paths};
 use keyturn_serve::process::answer_scrape;
 
 use crate::App;
-use crate::refusal::Answer;
+use crate::refusal::{Answer, Refusal};
 
 /// Passes while a node proves recent blocks, the keys sign, and the gateway is not stopping.
 #[utoipa::path(get, path = paths::READY, tag = "node", responses((status = OK, body = Health)))]
 pub async fn ready(State(app): State<Arc<App>>) -> Answer<Json<Health>> {
-    app.readiness.check().map(|()| Json(Health { ok: true }))
+    app.require_ready().map_err(Refusal::without_details).map(|()| Json(Health { ok: true }))
 }
 
 /// Metrics in Prometheus's text format.

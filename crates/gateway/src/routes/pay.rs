@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use crate::refusal::{Answer, Refusal};
 use crate::wire::{ErrorBody, MAX_PAYMENT_BYTES, PaymentAnswer, PaymentRequest, Time};
-use crate::{App, paths};
+use crate::{App, in_time, paths};
 
 /// Pays once, however often and through whichever copy it is sent, and waits for the outcome.
 #[utoipa::path(post, path = paths::PAYMENTS, tag = "payments", request_body = PaymentRequest, responses(
@@ -63,10 +63,32 @@ impl App {
 
     /// Refuses what the chain would pay, though the caller has used its reference before.
     pub(super) async fn require_unused(&self, request: &PaymentRequest) -> Answer<()> {
+        let created = request.created.map(|it| it.0);
+        if created.is_some() {
+            self.require_no_other_time(request.reference.0.reference(), created).await?;
+        }
         match Box::pin(self.transaction_named(&request.reference.0)).await? {
             Some(it) => Err(conflict(&Record::of(&it), it.transfer.order.reference)),
             None => Ok(()),
         }
+    }
+
+    /// Refuses a dated account's reference that has been paid with another `created`.
+    pub(super) async fn require_no_other_time(
+        &self,
+        reference: Reference,
+        created: Option<u64>,
+    ) -> Answer<()> {
+        let Some(names) = &self.gateway.names else { return Ok(()) };
+        if !in_time(async { Ok(names.is_taken(reference, created).await?) }).await? {
+            return Ok(());
+        }
+        let cause = format!(
+            "a payment with another `created`, or by another route, has the reference {reference}, so \
+             this one is not sent. Repeat the first request as it was, or give a new payment a new reference"
+        );
+        Err(Refusal::new(409, "reused", cause)
+            .with(|body| body.last_valid = Some(self.light().height())))
     }
 
     /// Answers with what `paying` makes of `payment`.
@@ -78,7 +100,9 @@ impl App {
         let (record, earlier) = match self.pay(paying).await? {
             Paid::Now(record) => (record, false),
             Paid::Before(record) => (self.up_to_date(record).await?, true),
-            Paid::Conflict(other) => return Err(conflict(&other, payment.reference)),
+            Paid::Conflict(other) => {
+                return Err(conflict(&self.up_to_date(other).await?, payment.reference));
+            }
             Paid::Refused(error) => return Err(error.into()),
         };
         Ok(Json(self.describe(payment, &record, earlier).await))
@@ -109,7 +133,6 @@ impl App {
         if let Some(Paid::Refused(error)) = &paid {
             self.readiness.note(error);
         }
-        let doubt = "no outcome came in time, and one still may; send the same again";
-        paid.ok_or_else(|| Refusal::new(504, "undecided", doubt))
+        paid.ok_or_else(Refusal::undecided)
     }
 }

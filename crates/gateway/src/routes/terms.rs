@@ -64,7 +64,7 @@ pub async fn check(State(app): State<Arc<App>>, body: Body) -> Answer<Json<Value
 }
 
 /// Reserves the account's part of those terms, so that it moves only with all the others.
-#[utoipa::path(post, path = paths::HOLD_TERMS, tag = "terms", params(Holding), request_body = Object, responses(
+#[utoipa::path(post, path = paths::HOLD_TERMS, operation_id = "hold_for_terms", tag = "terms", params(Holding), request_body = Object, responses(
     (status = OK, body = PaymentAnswer),
     (status = CONFLICT, body = ErrorBody, description = "Another order has the hold's reference."),
 ))]
@@ -96,11 +96,9 @@ pub async fn settle(
         return Err(Refusal::malformed(format_args!("only {} can settle them", terms.settler())));
     }
     app.readiness.require_running()?;
-    let settling = async {
-        let legs = terms.settlement(app.light(), attempt.unwrap_or(1)).await?.payments;
-        Ok((app.teller().pay_atomically(&legs).await?, legs))
-    };
-    let (paid, legs) = app.read(settling).await?;
+    let settlement = async { Ok(terms.settlement(app.light(), attempt.unwrap_or(1)).await?) };
+    let legs = app.read(settlement).await?.payments;
+    let paid = app.pay_list(legs.len(), app.teller().pay_atomically(&legs)).await?;
     // A conflict of one leg leaves the others with no outcome.
     let rival = paid.iter().zip(&legs).find_map(|(paid, leg)| match paid {
         Paid::Conflict(other) => Some(conflict(other, leg.reference)),

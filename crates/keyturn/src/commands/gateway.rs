@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use keyturn_chain::Height;
-use keyturn_client::{Client, Wallet};
+use keyturn_client::{Client, UsedNames, Wallet};
 use keyturn_gateway::{Gateway, Messaging, Token, read_tls};
 use keyturn_node::signals;
 use serde_json::json;
@@ -77,11 +77,14 @@ impl Args {
             let messaging =
                 Messaging::new(asset, self.currency.as_deref(), self.directory.as_deref())
                     .code(BAD_INPUT)?;
+            let is_dated = async { Ok(light.is_dated(teller.account()).await?) };
+            let is_dated = source.wait_for("its kind", &light, is_dated).await?;
+            let names = is_dated.then(|| UsedNames::open(light.clone(), teller.account()));
             // Not sooner, so that a caller is refused at once, and tries another copy.
             let listener = keyturn_node::listen(&addresses);
             let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
             let stop = stop_signal();
-            Gateway { teller, search, messaging, token, tls }.serve(listener, stop).await?;
+            Gateway { teller, names, search, messaging, token, tls }.serve(listener, stop).await?;
             Ok(Report::new(&json!({"stopped": true}), "Stopped"))
         })
     }

@@ -52,6 +52,10 @@ fn a_hold_ends_once_and_only_that_end_is_ever_answered_with_200() {
         assert_eq!(bank.read(&path(held)), ended);
         refused(409, state, end(&shop, held, other));
     }
+    for (name, outcome) in [("A", "settled"), ("B", "declined")] {
+        let rival = refused(409, "conflict", bank.pay(&with(&order(name), "amount", 1)));
+        assert_eq!(rival["first"]["outcome"], outcome);
+    }
     let [accepted, declined] = thread::scope(|scope| {
         let (end, shop, raced) = (&end, &shop, &raced);
         ["accept", "decline"]

@@ -150,15 +150,15 @@ fn a_transaction_gets_no_status_from_a_dated_payment_that_holds_its_reference() 
 fn a_look_up_with_no_time_never_shows_a_dated_payment_as_the_transaction() {
     let (sandbox, net, gateway, _) = with_dated_bank();
     let (name, time) = ("3f2b8c1e-7a45-4d09-9b6e-000000000001", keyturn_payments::period::now_ms());
-    let dated = ok(gateway.pay(&with(&orders(&sandbox)(name, 5), "created", time)));
+    let dated = ok(gateway.pay(&with(&orders(&sandbox)(name, 5000), "created", time)));
     let path = format!("/v1/payments/{name}");
     for path in [path.clone(), format!("{path}/receipt")] {
         let first = refused(409, "created_needed", gateway.get(&path))["first"].take();
         assert_eq!((&first["id"], &first["created"]), (&dated["id"], &dated["created"]));
     }
     wait_blocks(&net, 0, 45);
-    assert_eq!(statuses(&gateway, &message(&[(1, "99")])), "RJCT AM04");
-    assert_eq!(gateway.read(&path)["outcome"], "rejected");
+    assert_eq!(statuses(&gateway, &message(&[(1, "1")])), "ACSC");
+    assert_eq!(gateway.read(&path)["outcome"], "settled");
     assert_eq!(gateway.read(&format!("{path}?created={time}"))["id"], dated["id"]);
 }
 
@@ -217,4 +217,36 @@ fn a_transaction_is_one_payment_however_its_member_id_is_spelled() {
     refused(404, "unpaid", gateway.get("/v1/payments/inv%2F7"));
     ok(gateway.pay(&order("inv/7", 1)));
     assert_eq!(balance(&sandbox), 798);
+}
+
+#[test]
+fn a_dated_retry_with_another_time_or_route_never_pays_at_any_copy() {
+    let (sandbox, net, gateway, _) = with_dated_bank();
+    let (order, now) = (orders(&sandbox), keyturn_payments::period::now_ms);
+    let dated = |end: u8, amount| {
+        with(&order(&format!("3f2b8c1e-7a45-4d09-9b6e-00000000000{end}"), amount), "created", now())
+    };
+    let first = dated(1, 100);
+    let paid = ok(gateway.pay(&first));
+    assert_eq!(statuses(&gateway, &message(&[(2, "1")])), "ACSC");
+    assert_eq!(ok(gateway.pay(&dated(3, 5000)))["outcome"], "rejected");
+    wait_blocks(&net, 0, 45);
+    for copy in [&gateway, &start(&sandbox, "BBBBFRPP", "test:1")] {
+        refused(409, "reused", copy.pay(&dated(1, 100)));
+        refused(409, "reused", post(copy, &message(&[(1, "1")])));
+        refused(409, "reused", copy.pay(&dated(2, 100)));
+        assert_eq!(ok(copy.pay(&first))["id"], paid["id"]);
+    }
+    assert_eq!(ok(gateway.pay(&dated(3, 5)))["outcome"], "settled");
+    assert_eq!(balance(&sandbox), 795);
+}
+
+#[test]
+fn a_resend_signs_no_cancellation_again() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
+    let faulty = message(&Vec::from_iter((1..=100).map(|end| (end, "0"))));
+    let [first, second] =
+        [(); 2].map(|()| (statuses(&gateway, &faulty), gateway.metric("bulks_total")));
+    assert_eq!((first.0.matches("RJCT AM12").count(), &first), (100, &second));
 }

@@ -63,7 +63,8 @@ fn a_copy_that_lacks_the_new_keys_says_so_and_pays_once_it_has_them() {
     let (gateway, rent) = (Gateway::start(&sandbox, "--from copy"), orders(&sandbox)("rent", 1));
     sandbox.ok("account rekey bank --without-backup --suite lattice");
     refused(503, "missing_key", gateway.pay(&rent));
-    refused(503, "missing_key", gateway.get("/readyz"));
+    let public = refused(503, "missing_key", gateway.get("/readyz"));
+    assert_eq!(public["error"]["message"], "the gateway is not ready");
     shell(&sandbox, "cp -a bank/keys copy");
     assert_eq!(ok(gateway.pay(&rent))["earlier"], false);
 }

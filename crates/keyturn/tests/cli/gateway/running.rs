@@ -148,3 +148,57 @@ fn prometheus_reads_its_metrics_and_they_have_every_series_of_its_alerts() {
     let series = Vec::from_iter(words.filter(|word| word.starts_with("keyturn_gateway_")));
     assert!(!series.is_empty() && series.iter().all(|it| metrics.contains(it)), "{series:?}");
 }
+
+#[test]
+fn a_stop_waits_for_an_atomic_bulk_that_it_has_sent() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let mute = Relay::new(api(&net, 0), "/v1/transfers", Fault::Times(1, Fault::Mute.into()));
+    let mut gateway = Gateway::start(&sandbox, &format!("--from bank --node {}", mute.url));
+    let list = serde_json::json!({"payments": [orders(&sandbox)("rent", 1)]});
+    let request = gateway.request(Method::POST, "/v1/atomic").json(&list);
+    let caller = thread::spawn(|| send(request));
+    until("it has sent the list", || !mute.requests("/v1/transfers").is_empty());
+    kill_process(Pid::from_child(&gateway.process), Signal::TERM).unwrap();
+    assert_eq!(ok(caller.join().unwrap())["outcome"], "settled");
+    assert!(gateway.process.wait().unwrap().success());
+}
+
+#[test]
+fn no_two_operations_of_its_description_share_an_id() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let description = Gateway::start(&sandbox, "--from bank").read("/openapi.json").to_string();
+    let ids = description.split(r#""operationId":""#).skip(1).map(|it| it.split('"').next());
+    let mut seen = std::collections::HashSet::new();
+    ids.for_each(|id| assert!(seen.insert(id), "{id:?}"));
+    assert!(seen.len() > 20);
+}
+
+#[test]
+fn a_new_copy_knows_the_dated_references_that_pruning_has_left() {
+    let sandbox = crate::support::Sandbox::new();
+    let net = sandbox.network(&crate::paying::short_window(1));
+    let ((first, _), order) =
+        (super::clearing::member(&sandbox, "bank", "--dated"), orders(&sandbox));
+    let dated = |name| super::with(&order(name, 1), "created", keyturn_payments::period::now_ms());
+    wait_blocks(&net, 0, 3);
+    let height = ok(first.pay(&dated("A")))["height"].as_u64().unwrap();
+    drop(first);
+    wait_blocks(&net, 0, 45);
+    let pruned = Relay::new(api(&net, 0), "statement", Fault::PrunedBelow(height));
+    let mut fresh = sandbox.keyturn(&format!("gateway --from bank --node {}", pruned.url));
+    fresh.env("XDG_STATE_HOME", sandbox.path("fresh"));
+    let gateway = Gateway::run(&sandbox, fresh, free_ports(1).unwrap());
+    refused(409, "reused", gateway.pay(&dated("A")));
+    assert_eq!(ok(gateway.pay(&dated("B")))["outcome"], "settled");
+}
+
+#[test]
+fn a_list_with_no_outcome_counts_as_unknown() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let relay = Relay::new(api(&net, 0), "no route", Fault::Hang);
+    let gateway = Gateway::start(&sandbox, &format!("--from bank --node {}", relay.url));
+    let list = serde_json::json!({"payments": [orders(&sandbox)("rent", 1)]});
+    drop(relay);
+    assert!(send(gateway.request(Method::POST, "/v1/atomic").json(&list)).0 > 500);
+    assert_eq!(gateway.metric(r#"payments_total{result="unknown"}"#), 1);
+}

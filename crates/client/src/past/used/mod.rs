@@ -2,6 +2,8 @@
 //! to some block. So "unpaid" needs only the statement after that. It is a cache, and no payment's
 //! safety rests on it (journal/proving-unpaid.md).
 
+mod names;
+
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -14,6 +16,7 @@ use keyturn_crypto::Hash;
 use keyturn_files::{DirectoryLock, FileError, files};
 use tokio::time::{Instant, sleep};
 
+pub use self::names::UsedNames;
 use super::Sent;
 use super::run::{Item, Run, RunName};
 use crate::light::off_thread;
@@ -29,12 +32,37 @@ const MAX_UNWRITTEN: usize = 1 << 20;
 /// A merge holds up the index, so no run grows past this many.
 const MAX_MERGED: u64 = 1 << 26;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 struct Fingerprint([u8; 8]);
 
 impl Fingerprint {
     fn of(reference: Reference) -> Self {
-        Self(*Hash::raw(&reference.0).0.first_chunk().expect("a hash has 32 bytes"))
+        Self::of_bytes(&reference.0)
+    }
+
+    fn of_bytes(bytes: &[u8]) -> Self {
+        Self(*Hash::raw(bytes).0.first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    /// Fingerprints are spread evenly, so the distance between two says how many pages lie between them.
+    fn is_in(self, run: &Run<Self>) -> io::Result<bool> {
+        let pages_from = |other: Self| {
+            let distance = u64::from_be_bytes(self.0).abs_diff(u64::from_be_bytes(other.0));
+            ((u128::from(distance) * u128::from(run.pages())) >> u64::BITS) as u64
+        };
+        let (mut left, mut guess) = (0..run.pages(), pages_from(Self([0; 8])));
+        while !left.is_empty() {
+            let at = guess.clamp(left.start, left.end - 1);
+            let page = run.page(at)?;
+            match page.binary_search(&self) {
+                Err(0) => (left.end, guess) = (at, at.saturating_sub(1 + pages_from(page[0]))),
+                Err(end) if end == page.len() => {
+                    (left.start, guess) = (at + 1, at + 1 + pages_from(page[end - 1]));
+                }
+                found => return Ok(found.is_ok()),
+            }
+        }
+        Ok(false)
     }
 }
 
@@ -223,6 +251,26 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn a_run_has_exactly_its_fingerprints_however_they_are_spread() {
+        let (dir, mut rng) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
+        let print = |number: u64| Fingerprint(number.to_be_bytes());
+        for most_shift in [1, 64] {
+            let even =
+                (0..3000).map(|_| (rng.random::<u64>() >> rng.random_range(0..most_shift)) & !1);
+            let (even, name) = (Vec::from_iter(even.sorted()), RunName { id: 1, count: 3000 });
+            let run =
+                Run::write(dir.path().join("run"), name, even.iter().map(|&it| Ok(print(it))))
+                    .unwrap();
+            for number in even {
+                assert_eq!(
+                    [number, number + 1].map(|it| print(it).is_in(&run).unwrap()),
+                    [true, false]
+                );
+            }
+        }
+    }
 
     #[test]
     fn no_merge_or_damage_makes_a_used_reference_look_unused() {

@@ -1,0 +1,22 @@
+# A dated account's retry with another time paid twice
+
+**Found by** a reader of the manual, which stated it. A retry with a new `created` got 409, and the same request paid a second time after the window. So did a retry as a pacs.008.
+
+**Cause.** The chain forgets a dated reference by design, and the gateway kept none.
+
+**Fix.** The gateway follows the statement, and keeps two fingerprints of each order: one of its reference if it took effect, and one of its reference with its time.
+It refuses a payment that has the first and not the second. So a true repeat needs no read, and keeps its answer even if release 0.4.0 paid its reference twice.
+The index may lag by a quarter of a window, since the chain covers that span. With the default window, no payment waits for a read.
+
+| Option | Verdict |
+|---|---|
+| Remember the requests that got 409 | It misses a first retry that comes late, and other copies |
+| Send dated payments as lasting ones | Nodes would then keep every reference, which dated accounts exist to avoid |
+| Use the index of look-ups as it is | One process extends that under a lock. A paused copy would stop the payments of the others |
+| Refuse to pay if any of the statement is pruned | No new gateway could ever serve an old account without an archive |
+
+**Cost.** Each copy reads the whole statement, and keeps 16 bytes a payment. The first start takes as long as that reading. Each payment reads a few pages of each run of the index. The effect on the gateway's rate is not measured.
+
+**What remains.** References in blocks that were pruned before the index was made are unknown. The command line and the libraries keep no index, and pay such a retry after the window.
+
+**Tests.** `a_dated_retry_with_another_time_or_route_never_pays_at_any_copy`, `a_new_copy_knows_the_dated_references_that_pruning_has_left`.
