@@ -45,7 +45,8 @@ It is gone. Before version 5, each payment reads the account's orders from a nod
 | A receipt file from the log | Always with its order; the order is optional | Optional, since `receipt get` knows only a reference. With no order, `--to` and `--amount` fail |
 
 What this costs before version 5: a payment's time grows with the account's orders, and a wallet stops once all its nodes have pruned an order that it sent after the upgrade. A node prunes only if an archive or a keeper has the block, so there is a node to name.
-If there is none, no fix exists, since a hash does not show which references are under it: `known_limit_a_wallet_pays_though_nodes_have_pruned_its_orders_from_before_version_5`.
+If there is none, no fix exists, since a hash does not show which references are under it: `known_limit_a_wallet_that_has_lost_its_record_pays_though_nodes_have_pruned_its_orders`.
+That cost proved too high, and [the record came back](bugs/wallet-stopped-at-pruned-orders.md).
 
 **A wrong guess.** Former spellings seemed needless in the log, since only old releases sign them. But a cell such as ` "A"` still keeps its quotes, and a spreadsheet then saves it as `A`. That paid twice whenever `pay` did not read the statement.
 The log is now asked for them too, which costs `transfer` one more request. Only the statement proves that a spelling is absent. Where that is not read, the client takes the word of two nodes, since one liar could otherwise get the payment made again.

@@ -4,4 +4,6 @@
 
 **Cause.** By reading: a node lists only the orders on its disk. After its `pruned`, the client waits for the other node before it turns to the statement.
 
-**Open.** Not waiting would stop a wallet whose missing orders only a briefly absent node can list. `known_limit_a_draft_reads_archived_orders_at_once_though_a_node_is_down` shows the wait.
+**Fix.** Not waiting would stop a wallet whose missing orders only a briefly absent node can list. So the client reads the statement meanwhile, and takes whichever comes first.
+
+**Test.** `a_draft_reads_archived_orders_at_once_though_a_node_is_down`.
