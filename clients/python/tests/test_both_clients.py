@@ -1,11 +1,25 @@
 """Python and the command line make the same payments and files under protocol version 5."""
 
+import shutil
 from datetime import UTC, datetime
 
 import pytest
 
-from keyturn import Draft, Payment, Reason, Wallet
+from keyturn import (
+    Checkpoint,
+    Client,
+    Draft,
+    Fork,
+    Genesis,
+    Invalid,
+    NodeError,
+    Payment,
+    Reason,
+    Verifier,
+    Wallet,
+)
 from local_network import LocalNetwork
+from test_payments import wait_for
 
 
 @pytest.fixture(scope="module")
@@ -75,3 +89,27 @@ def test_either_finishes_the_others_withdrawal(network, client, bank, shop, tmp_
     for file, is_earlier in ((ours, False), (theirs, True)):
         results = client.submit_draft(Draft.load(file))
         assert [(it.reason, it.earlier) for it in results] == [(Reason.CANCELLED, is_earlier)] * 2
+
+
+@pytest.mark.parametrize("step", [-1, 1])
+def test_a_given_checkpoint_counts_together_with_the_one_beside_the_genesis(
+    network, client, tmp_path, step
+):
+    wait_for(client, 3)
+    file = shutil.copy(network.directory / "net/genesis.json", tmp_path)
+    network.run("checkpoint", "take", "--out", tmp_path / "genesis.checkpoint")
+    own = (genesis := Genesis.load(file)).checkpoint
+    wait_for(client, own.height + 1)
+    given = Checkpoint(own.height + step, client.header(own.height + step).hash)
+    assert Verifier(genesis, given).checkpoint == (own if step < 0 else given)
+    with Client(genesis, network.urls, checkpoint=given, remember=False, timeout_s=300) as both:
+        assert both.tip().height > own.height
+    with (
+        Client(
+            genesis, network.urls, checkpoint=Checkpoint(given.height, bytes(32)), remember=False
+        ) as false,
+        pytest.raises((NodeError, Fork)),
+    ):
+        false.tip()
+    with pytest.raises(Invalid, match="different blocks"):
+        Verifier(genesis, Checkpoint(own.height, bytes(32)))

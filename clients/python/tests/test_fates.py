@@ -1,5 +1,7 @@
 """Only a proof for that very payment makes it unpaid, withdrawn or finally refused."""
 
+import threading
+import time
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 
@@ -15,11 +17,17 @@ from keyturn import (
     Pay,
     Payment,
     Reason,
+    Signer,
     TermsFile,
     TooOld,
     Wallet,
 )
+from keyturn.clearing import Accept, Pledge
+from keyturn.connections import Connections
+from keyturn.deadline import Deadline
+from keyturn.details import Details
 from keyturn.encoding import encode
+from keyturn.nodes import Nodes
 from keyturn.references import make_reference
 from local_network import Gone, LocalNetwork
 from test_payments import wait_for
@@ -266,3 +274,46 @@ def test_one_busy_answer_does_not_let_an_old_balance_win(network, bank, shop):
 
     with fronted(network, answer, "liar", "honest") as client:
         assert client.account(bank.account).balance == 995
+
+
+def test_a_rejected_acceptance_proves_nothing_of_the_payment_that_it_names(client, bank, shop):
+    pledge = Pledge(shop, make_reference("A"), bank.account, 5, Details())
+    order = Order(
+        bank.account, make_reference("B"), client.tip().height + 9999, Accept(pledge), long=True
+    )
+    receipt = client.submit(order.sign(bank.signer(bank.keys), client.genesis.hash))
+    for names in ({"sender": shop}, {"reference": "A"}, {"to": bank.account}, {"amount": 5}):
+        with pytest.raises(Invalid):
+            client.verifier.verify(receipt.proof, allow_rejected=True, **names)
+
+
+def test_a_repeat_with_other_bytes_is_no_conflict_by_the_log_alone(network, client, bank, shop):
+    bank.add(signer := Signer.generate("lattice"))
+    first, hidden = client.rekey(bank, signer, "KEYS"), ["POST"]
+    client.hold(bank, shop, 5, "A", seconds=3600)
+
+    def answer(_, request):
+        is_hidden = request.method in hidden and request.url.path.startswith("/v1/transfers")
+        return refusal("pruned" if request.method == "GET" else "frozen") if is_hidden else None
+
+    with fronted(network, answer, "node") as later:
+        assert later.rekey(bank, signer, "KEYS") == first
+        hidden.append("GET")
+        with pytest.raises(NodeError):
+            later.hold(bank, shop, 5, "A", seconds=1800)
+
+
+def test_a_late_answer_earns_a_silent_node_the_full_patience_again():
+    nodes, woken = Nodes(["http://unused"], Connections(None), 8, lambda: 0.1), threading.Event()
+
+    def fail(_):
+        raise NodeError("unreachable", "it is down")
+
+    assert nodes.ask_each(fail, Deadline(300)) == {}
+    others = set(threading.enumerate())
+    assert nodes.ask_each(lambda _: woken.wait(), Deadline(300)) == {}
+    late = set(threading.enumerate()) - others
+    woken.set()
+    for thread in late:
+        thread.join()
+    assert nodes.ask_each(lambda _: time.sleep(1.5), Deadline(300)) == {0: None}

@@ -8,7 +8,7 @@ from datetime import UTC, datetime
 
 import httpx
 
-from keyturn import Conflict, Invalid, Payment, Reason
+from keyturn import Conflict, Invalid, Payment, Reason, Timeout
 from keyturn.sending import Sending
 from local_network import Counter
 
@@ -109,3 +109,16 @@ def test_each_call_gets_an_error_of_its_own_if_no_node_answers(network, bank, sh
     errors = together(network, transport, bank, invoices(shop, 3), timeout_s=2)
     assert len({id(it) for it in errors}) == 3
     assert all(it.retryable and len(it.__notes__) == 1 for it in errors)
+
+
+def test_a_call_outlasts_the_timeout_of_the_one_that_leads(network, bank, shop, monkeypatch):
+    runs, run = itertools.count(), Sending.run
+
+    def time_the_first_out(sending, *arguments):
+        if next(runs) == 0:
+            raise Timeout("the leader's time is up")
+        run(sending, *arguments)
+
+    monkeypatch.setattr(Sending, "run", time_the_first_out)
+    _, later = together(network, Held(), bank, invoices(shop, 2))
+    assert later.settled

@@ -111,3 +111,10 @@ def test_a_list_of_grants_may_have_what_the_command_line_passes_over(tmp_path):
     (plain := tmp_path / "plain.csv").write_text(f"holder;old_keys;new_keys\n{row}")
     (saved := tmp_path / "saved.csv").write_text(f"March\r\n\r\nHolder;Old keys;New keys\r\n{row}")
     assert read_grants(saved) == read_grants(plain) != []
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-16-le", "utf-16-be"])
+def test_a_list_of_grants_is_read_in_the_encoding_that_its_mark_names(tmp_path, encoding):
+    text = f"\ufeffholder\told_keys\tnew_keys\r\n3\t\t{'ab' * 32}\r\n"
+    (tmp_path / "grants").write_bytes(text.encode(encoding))
+    assert [it.new.hex() for it in read_grants(tmp_path / "grants")] == ["ab" * 32]

@@ -7,7 +7,7 @@ from itertools import islice
 import httpx
 import pytest
 
-from keyturn import NodeError, Wallet
+from keyturn import NodeError, Payment, ReceiptsPruned, Wallet
 from local_network import LocalNetwork
 
 
@@ -42,6 +42,22 @@ def test_a_wallet_never_repeats_what_it_has_sent_whatever_since_says(
             with pytest.raises(NodeError, match="pruned"):
                 other.pay(loaded, shop, 1, name, since=other.tip().height + 1)
     assert [client.account(it.account).balance for it in (stored, old)] == [999, 998]
+
+
+def test_a_wallet_pays_on_from_the_record_that_either_client_has_kept(
+    network, client, shop, tmp_path
+):
+    bank = network.fund(tmp_path / "bank")
+    transfer = ("transfer", "--from", bank.directory, "--to=test:1", "--amount=1", "--reference")
+    client.pay_many(bank, [Payment(shop, 1, name) for name in "AB"])
+    prune(network, client)
+    network.run(*transfer, "C")
+    prune(network, client)
+    assert client.pay(bank, shop, 1, "D").settled
+    with pytest.raises(ReceiptsPruned, match="All payments are settled"):
+        client.pay_many(bank, [Payment(shop, 1, name) for name in "ABCDE"])
+    assert network.run(*transfer, "A")["earlier"]
+    assert client.account(bank.account).balance == 995
 
 
 def test_a_quiet_account_is_followed_after_its_last_entry_is_pruned(network, client, tmp_path):

@@ -6,9 +6,9 @@ from dataclasses import replace
 import httpx
 import pytest
 
-from keyturn import Checkpoint, Payment, Verifier, Wallet, decode, encode
+from keyturn import Checkpoint, NodeError, Payment, Verifier, Wallet, decode, encode
 from keyturn.lacking import _Page
-from local_network import Counter, LocalNetwork
+from local_network import Counter, Gone, LocalNetwork
 from test_payments import wait_for
 
 
@@ -130,3 +130,12 @@ def test_a_late_since_on_another_machine_repeats_nothing(network, client, bank, 
     release_references(network, client)
     assert pay_late(Wallet(bank.signer(bank.keys))) == pay_late(unused) == pay_late(other) == paid
     assert client.account(bank.account).balance == 998
+
+
+@pytest.mark.xfail(raises=NodeError, strict=True)
+def test_known_limit_a_wallet_pays_on_though_a_lost_answer_is_pruned(network, client, bank, shop):
+    client.pay(bank, shop, 1, "INV-1")
+    (receipts,) = bank.directory.glob("sent/*/*.receipts")
+    receipts.unlink()
+    with network.client(transport=Gone()) as pruning:
+        assert pruning.pay(bank, shop, 1, "INV-2").settled

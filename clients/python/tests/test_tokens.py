@@ -16,7 +16,7 @@ VERSION = 4
 MODULE, PIN = os.environ.get("KEYTURN_PKCS11_MODULE", ""), "a pin for tests"
 # The token's library reads its settings once, and needs its own OpenSSL, so it gets a new process.
 PROGRAM = """
-import os, subprocess, sys, pytest
+import os, subprocess, sys, threading, time, pytest
 from keyturn import *
 
 directory, node, pin, binary = sys.argv[1:]
@@ -30,6 +30,11 @@ for wrong, problem in ((None, "give its PIN"), ("wrong pin", "refuses the PIN"))
         with pytest.raises(KeyFileError, match=problem):
             client.pay(Wallet.load("ann", wrong), shop, 1, "INV-1")
 os.remove("ann/pin-refused")
+os.symlink("nowhere/note", "ann/pin-refused")
+for _ in range(12):
+    with pytest.raises(KeyFileError, match="cannot be written"):
+        client.pay(Wallet.load("ann", "wrong pin"), shop, 1, "INV-1")
+os.remove("ann/pin-refused")
 assert all(it.settled for it in client.pay_many(ann, [(shop, 1, f"P-{n}") for n in range(300)]))
 
 draft = client.draft(joint, [Payment(shop, 7, "INV-1")]).sign(ann, genesis)
@@ -37,6 +42,14 @@ assert draft.signed_by == [ann.account]
 assert client.submit_draft(draft.sign(bob, genesis))[0].settled
 with pytest.raises(KeyFileError, match="cannot be saved"):
     ann.signer(ann.keys).save("copy")
+
+entered, left = threading.Event(), []
+work = lambda _: (entered.set(), time.sleep(0.5), left.append(True))
+threading.Thread(target=ann._token._use, args=(work,)).start()
+entered.wait()
+if not (child := os.fork()):
+    os._exit(not left)
+assert os.waitpid(child, 0)[1] == 0, "it forked while a thread was in the token's library"
 
 rekey = (binary, "account", "rekey", "--without-backup", "ann", "--suite=lattice")
 settings = {"KEYTURN_NETWORK": f"{directory}/net/network.json", "KEYTURN_PASSPHRASE": pin}

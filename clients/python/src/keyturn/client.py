@@ -90,7 +90,6 @@ class Client(TermsCalls):
         remember: bool = True,
     ) -> None:
         self.genesis = genesis
-        checkpoint = checkpoint or genesis.checkpoint
         directory = (state_dir or default_directory()) if remember else None
         file = AnchorFile(Path(directory), genesis.hash) if directory else None
         trust = Trust(genesis, checkpoint, file)
@@ -418,8 +417,8 @@ class Client(TermsCalls):
         self, sender: Wallet | bytes, since: int = 0, new: NewReference | None = None
     ) -> Search:
         self._check_since(account_of(sender), since)
-        directory = sender.directory if isinstance(sender, Wallet) else None
-        return Search(self._queries, self._earlier_lists, directory, new)
+        wallet = sender if isinstance(sender, Wallet) else None
+        return Search(self._queries, self._earlier_lists, wallet, new)
 
     def _check_since(self, sender: bytes, since: int) -> None:
         """A date or a time in its place is a mistake that the caller should hear of."""

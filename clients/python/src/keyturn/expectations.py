@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from uuid import UUID
 
-from .clearing import End, Hold
+from .clearing import Hold
 from .errors import Invalid, Rejected, require
 from .log import LogReceipt
 from .proofs import Subject
@@ -33,7 +33,7 @@ class Expected:
 
     def check(self, order: Order, outcome: Outcome, receipt: object) -> None:
         # Whoever ends a hold chooses that order's reference, and could name another invoice.
-        payment = order.action.pledge if isinstance(order.action, End) else order
+        payment = order.ended_hold(outcome) or order
         self._check_names(payment.sender, payment.reference)
         self._check_effect(order, outcome, receipt)
 
@@ -47,7 +47,7 @@ class Expected:
         if self.to is not None or self.amount is not None:
             if order is None:
                 raise Invalid("the file proves an outcome, but no receiver or amount")
-            receiver, amount = _payment(order)
+            receiver, amount = _payment(order, outcome)
             require(self.to in (None, receiver), f"the receiver is {receiver.hex()}")
             require(self.amount in (None, amount), f"the amount is {amount}, not {self.amount!r}")
         if (reason := outcome.reason) and not self.allow_rejected:
@@ -56,10 +56,10 @@ class Expected:
             raise Rejected(f"nobody was paid: the outcome is {outcome.hold.name.lower()}", receipt)
 
 
-def _payment(order: Order) -> tuple[bytes, int]:
+def _payment(order: Order, outcome: Outcome) -> tuple[bytes, int]:
     """The receiver and the amount."""
-    if isinstance(order.action, End):
-        return order.action.pledge.receiver, order.action.pledge.amount
+    if pledge := order.ended_hold(outcome):
+        return pledge.receiver, pledge.amount
     if isinstance(order.action, Pay | Hold):
         return order.action.receiver, order.action.amount
     if isinstance(order.action, Open):

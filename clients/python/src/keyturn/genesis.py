@@ -74,6 +74,15 @@ class Genesis:
         """That of `checkpoint`. Only `load` gives it one."""
         return None
 
+    def checkpoints(self, given: Checkpoint | None) -> tuple[Checkpoint | None, Checkpoint | None]:
+        """The later of its own and the `given` one, and then the earlier if there are two."""
+        if given is None or (own := self.checkpoint) is None or own == given:
+            return given or self.checkpoint, None
+        require(
+            own.height != given.height, f"two checkpoints name different blocks at {own.height}"
+        )
+        return (own, given) if own.height > given.height else (given, own)
+
     @property
     def checkpoint(self) -> Checkpoint | None:
         """The one beside its file. Clients and verifiers use it unless they are given another."""

@@ -1,5 +1,6 @@
 """The list of new keys that a proposal has granted, of which the chain holds only the root."""
 
+import codecs
 import csv
 import re
 from collections.abc import Iterable
@@ -37,7 +38,9 @@ class Grant:
 def read_grants(file: str | Path) -> list[Grant]:
     """Reads the CSV file that was given to `schedule propose --grant-keys`."""
     try:
-        lines = Path(file).read_text("utf-8-sig").splitlines()
+        saved = Path(file).read_bytes()
+        is_wide = saved.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+        lines = saved.decode("utf-16" if is_wide else "utf-8-sig").splitlines()
     except (OSError, UnicodeDecodeError) as error:
         raise Invalid(f"cannot read {file}: {error}") from error
     for delimiter in ",;\t":

@@ -12,19 +12,16 @@ from dataclasses import dataclass
 from hashlib import sha256
 from pathlib import Path
 from struct import Struct
-from typing import NamedTuple, TypeVar
 
-from .encoding import FORMAT_VERSION, U16, U32, U64, Decoder, Hash, decode, encode
+from .encoding import U64, Decoder, Hash, decode, encode
 from .errors import Invalid, KeyFileError, require
+from .kept import FORMAT, Folder, KeptReceipt, Record, read_summed
 from .lacking import Own
 from .past import OPENING, Mark, Use
 from .runs import Run
 from .sent import ZERO, SentOrder, hash_after
 from .transfers import OUTCOMES
 
-T = TypeVar("T")
-
-_FORMAT = encode(FORMAT_VERSION, U16)
 _BUCKETS, _SUM_BYTES = 4096, 16
 _SUMMARY_ROW, _SENT_HASH_ROW, _RECENT_ROW = range(_BUCKETS, _BUCKETS + 3)
 _BUCKET_ITEM, _RECENT_ITEM, _ATTEMPT = Struct("16s32sQ"), Struct("<QI32s16sB"), Struct("<16sQ")
@@ -32,22 +29,16 @@ _BUCKET_ITEM, _RECENT_ITEM, _ATTEMPT = Struct("16s32sQ"), Struct("<QI32s16sB"), 
 _log = logging.getLogger("keyturn")
 
 
-class OldRecord(NamedTuple):
-    mark: Mark
-    uses: list[Use]
-    """All before the mark."""
-    receipts: list[SentOrder]
-    """Some later ones."""
-
-
 def records_in(
     wallet: Path | None, of_machine: Path | None, network: bytes, account: bytes
-) -> list[OldRecord]:
-    """Those that are whole, from the one that reaches furthest."""
-    places: list[tuple[Path | None, Callable[[Path, bytes, bytes], OldRecord]]] = [
+) -> list[Record]:
+    """Those that are whole, of any release, from the one that reaches furthest."""
+    places: list[tuple[Path | None, Callable[[Path, bytes, bytes], Record]]] = [
         (wallet and wallet / "sent", _read_directory),
         (wallet and wallet / "sent.sqlite", _read_sqlite),
         (of_machine, _read_directory),
+        (wallet and wallet / "sent", _read_kept),
+        (of_machine, _read_kept),
     ]
     records = []
     for path, read in places:
@@ -56,7 +47,9 @@ def records_in(
                 records.append(read(path, network, account))
         except (Invalid, KeyFileError, OSError, UnicodeError, sqlite3.Error) as error:
             _log.warning("cannot use the record of orders in %s: %s", path, error)
-    return sorted(records, key=lambda record: -record.mark.end)
+    return sorted(
+        (it for it in records if it.mark.end or it.receipts), key=lambda record: -record.mark.end
+    )
 
 
 def wakes_after(directory: Path | None, references: Collection[bytes]) -> int:
@@ -90,29 +83,21 @@ class _Manifest:
 
 
 @dataclass(frozen=True)
-class _Receipt(Own):
-    position: U32
-
-
-@dataclass(frozen=True)
 class _Recent:
     height: U64 = 0
     hash: Hash = ZERO
     """That of the sent record at `height`."""
-    orders: tuple[_Receipt, ...] = ()
+    orders: tuple[KeptReceipt, ...] = ()
 
 
-def _read_directory(top: Path, network: bytes, account: bytes) -> OldRecord:
+def _read_directory(top: Path, network: bytes, account: bytes) -> Record:
     # The first network that a wallet paid on has `top` itself.
     directory = top / network.hex() if (top / network.hex()).exists() else top
-    manifest = _read_summed(directory / "manifest", _Manifest)
-    recent = _read_summed(directory / "recent", _Recent) or _Recent()
-    receipts = [
-        SentOrder(it.height, it.position, it.transfer, it.reference, it.outcome)
-        for it in recent.orders
-    ]
+    manifest = read_summed(directory / "manifest", _Manifest)
+    recent = read_summed(directory / "recent", _Recent) or _Recent()
+    receipts = [it.order for it in recent.orders]
     if manifest is None or not _is_whole(manifest, network, account):
-        return OldRecord(OPENING, [], receipts)
+        return Record(OPENING, [], receipts)
     sent_hash = None
     if 0 < recent.height <= manifest.through:
         between = (it for it in receipts if recent.height < it.height <= manifest.through)
@@ -121,7 +106,7 @@ def _read_directory(top: Path, network: bytes, account: bytes) -> OldRecord:
         Run(directory / f"{it.id:016x}.run", it.id, it.count, 69, _unpack) for it in manifest.runs
     )
     uses = [use for run in runs for use in run.items()]
-    return OldRecord(Mark(manifest.through + 1, manifest.entries_hash, sent_hash), uses, receipts)
+    return Record(Mark(manifest.through + 1, manifest.entries_hash, sent_hash), uses, receipts)
 
 
 def _unpack(data: bytes, count: int) -> list[Use]:
@@ -129,12 +114,8 @@ def _unpack(data: bytes, count: int) -> list[Use]:
     return [Use(**vars(decoder.read(Own))) for _ in range(count)]
 
 
-def _read_summed(file: Path, kind: type[T]) -> T | None:
-    """None if it is missing or damaged."""
-    data = file.read_bytes() if file.exists() else b""
-    content, checksum = data[:-32], data[-32:]
-    is_whole = sha256(content).digest() == checksum and content.startswith(_FORMAT)
-    return decode(kind, content.removeprefix(_FORMAT)) if is_whole else None
+def _read_kept(top: Path, network: bytes, account: bytes) -> Record:
+    return Folder(top, network, account).read()
 
 
 @dataclass(frozen=True)
@@ -154,7 +135,7 @@ class _Summary:
     """Those of all buckets, since SQLite does not notice damage."""
 
 
-def _read_sqlite(file: Path, network: bytes, account: bytes) -> OldRecord:
+def _read_sqlite(file: Path, network: bytes, account: bytes) -> Record:
     with closing(sqlite3.connect(file)) as db:
         rows = dict(db.execute("SELECT id, CAST(data AS BLOB) FROM part WHERE data NOT NULL"))
 
@@ -165,21 +146,21 @@ def _read_sqlite(file: Path, network: bytes, account: bytes) -> OldRecord:
         is_whole = _sum(content) == checksum and content.startswith(start)
         return content.removeprefix(start) if is_whole else b""
 
-    outcomes, recent = [*OUTCOMES.values()], _RECENT_ITEM.iter_unpack(checked(_RECENT_ROW, _FORMAT))
+    outcomes, recent = [*OUTCOMES.values()], _RECENT_ITEM.iter_unpack(checked(_RECENT_ROW, FORMAT))
     receipts = [SentOrder(h, at, it, name, outcomes[code]) for h, at, it, name, code in recent]
     summary = decode(_Summary, checked(_SUMMARY_ROW, b""))
     covered, buckets = summary.covered, [rows.get(row, b"") for row in range(_BUCKETS)]
     if covered.entries_hash is None or not _is_whole(covered, network, account):
-        return OldRecord(OPENING, [], receipts)
+        return Record(OPENING, [], receipts)
     require(b"".join(map(_sum, buckets)) == summary.sums, "a bucket has a wrong checksum")
     # Release 0.2 moved the range without the sent hash, which so counts only beside its own.
-    row = checked(_SENT_HASH_ROW, _FORMAT)
+    row = checked(_SENT_HASH_ROW, FORMAT)
     sent_hash = row[-32:] if row[:-32] == encode(covered) else None
     uses = [
         Use(name, it, height, None)
         for name, it, height in _BUCKET_ITEM.iter_unpack(b"".join(buckets))
     ]
-    return OldRecord(Mark(covered.end, covered.entries_hash, sent_hash), uses, receipts)
+    return Record(Mark(covered.end, covered.entries_hash, sent_hash), uses, receipts)
 
 
 def _is_whole(held: _Manifest | _Range, network: bytes, account: bytes) -> bool:

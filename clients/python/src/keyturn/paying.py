@@ -170,7 +170,7 @@ class _Run:
         while unpaid:
             transfers, held = self._sign(account, unpaid), account.keys
             try:
-                self._tally.send(account, transfers, deadline, _OUTDATED)
+                self._tally.send(self._search, account, transfers, deadline, _OUTDATED)
                 return
             except NodeError as error:
                 account = self._queries.account(account.id, deadline)

@@ -11,7 +11,7 @@ from .accounts import AccountProof, Statement, StatementPage
 from .assets import Asset, AssetsProof
 from .blocks import Evidence, Header
 from .caching import cached_property
-from .clearing import End, Suspension
+from .clearing import Suspension
 from .errors import KeyturnError, NodeError, require
 from .holds import HoldProof, OpenHold
 from .node import Node, encoded_field, field
@@ -124,8 +124,7 @@ class VerifiedReceipt:
 
     @property
     def memo(self) -> bytes:
-        action = self.order.action
-        return (action.pledge if isinstance(action, End) else self.order).details.memo
+        return (self.order.ended_hold(self.outcome) or self.order).details.memo
 
     def as_earlier(self) -> Self:
         marked = object.__new__(type(self))

@@ -1,17 +1,17 @@
 """What can become of a payment, and what a node's answer proves about that."""
 
 from collections.abc import Iterable
-from contextlib import suppress
 from functools import partial
 
 from .blocks import Header
+from .clearing import Hold
 from .encoding import from_hex
 from .errors import KeyturnError, NodeError, Reused, require
 from .log import LogEntry, LogProof
 from .node import encoded_field, field
 from .queries import Queries
 from .reader import Account, Reader, VerifiedReceipt
-from .transfers import Order, Reason, ReceiptDecoder
+from .transfers import Order, Reason, ReceiptDecoder, Rekey, Unpaid
 
 
 class Conflict(KeyturnError):
@@ -113,9 +113,18 @@ class Judge:
         reader.trust.prove(reader.node, recent)
         entry = proof.entry
         if (attempt := entry.attempt_at(order)) is None:
-            with suppress(NodeError):
-                return Conflict(reader.receipt(entry.transfer))
-            return Conflict(entry)
+            try:
+                first = reader.receipt(entry.transfer)
+            except NodeError as error:
+                # A repeat of these can have other bytes, so only the order itself tells.
+                is_hold = isinstance(order.action, Hold) and entry.outcome.hold is Unpaid.HELD
+                if is_hold or (isinstance(order.action, Rekey) and entry.settled):
+                    problem = (
+                        f"the reference was used at height {entry.height}, perhaps by this order"
+                    )
+                    raise NodeError(error.code, f"{problem}: {error.args[1]}") from None
+                return Conflict(entry)
+            return first if first.order.is_same_payment(order) else Conflict(first)
         if entry.height not in self._headers:
             self._headers[entry.height] = reader.header(entry.height, known=True)
             reader.node.note_progress()

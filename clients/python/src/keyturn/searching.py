@@ -12,6 +12,7 @@ from .columns import with_columns
 from .earlier import receipts_of, results_of
 from .errors import Invalid, NodeError, OrdersPruned
 from .intents import Intent, NewReference, require_fit
+from .kept import Folder, write_first
 from .log import LogEntry
 from .looking_up import (
     fates,
@@ -27,6 +28,7 @@ from .reader import Account, VerifiedReceipt
 from .results import Conflict, Result
 from .runs import Run
 from .transfers import Cancel, last_valid_of
+from .wallet import Wallet
 
 Sorted = tuple[dict[bytes, Result], list[Intent]]
 """By reference, the results that are known. And then the payments that are safe to sign."""
@@ -42,10 +44,15 @@ class Search:
         self,
         queries: Queries,
         lists: dict[bytes, Uses],
-        wallet: Path | None,
+        wallet: Wallet | None,
         new: NewReference | None = None,
     ) -> None:
-        self._queries, self._lists, self._wallet = queries, lists, wallet
+        self._queries, self._lists, self._wallet = (
+            queries,
+            lists,
+            wallet.directory if wallet else None,
+        )
+        self._owner = wallet.account if wallet else None
         self._is_whole = new is None
         self._uses, self._mark = Uses(), Mark.after(new.drawn_after) if new else OPENING
 
@@ -138,6 +145,12 @@ class Search:
         first_height = since if is_late else account.log_since or account.height + 1
         return [*earlier, *among(Uses(map(use_in, own_entries(queries, account, first_height))))]
 
+    def keep(self, account: Account, receipts: Sequence[VerifiedReceipt]) -> None:
+        """Notes its own orders, which a later search may need once nodes have pruned them."""
+        if account.log_since is None:
+            orders = [it.sent_order() for it in receipts]
+            write_first(self._folders(account), lambda it: it.add(orders))
+
     def _unlogged(self, account: Account) -> Uses | Run[Use]:
         """All its orders that lead to its sent record."""
         frozen = account.sent
@@ -163,17 +176,30 @@ class Search:
         except NodeError as error:
             if error.code != "pruned":
                 raise
-            if (uses := self._from_old_records(account)) is None:
+            if (recorded := self._from_records(account)) is None:
                 raise OrdersPruned(*error.args) from None
-            self._uses = uses
+            self._uses = recorded
         self._mark = Mark.after(account)
+        if account.log_since is None and self._is_whole:
+            uses = [*self._uses.items()]
+            write_first(self._folders(account), lambda it: it.advance(self._mark, uses))
         return self._uses
 
-    def _from_old_records(self, account: Account) -> Uses | None:
+    def _folders(self, account: Account) -> list[Folder]:
+        """Where its orders may be kept. The wallet of a search may be only a holder's."""
+        trust, own = self._queries.trust, self._wallet if self._owner == account.id else None
+        tops = (
+            own and own / "sent",
+            trust.sent_directory and trust.sent_directory / account.id.hex(),
+        )
+        return [Folder(top, trust.genesis.hash, account.id) for top in tops if top]
+
+    def _from_records(self, account: Account) -> Uses | None:
         trust = self._queries.trust
         of_machine = trust.sent_directory and trust.sent_directory / account.id.hex()
         records = old_records.records_in(self._wallet, of_machine, trust.genesis.hash, account.id)
-        receipts = [receipt for record in records for receipt in record.receipts]
+        end = account.log_since or account.height + 1
+        receipts = [it for record in records for it in record.receipts if it.height < end]
         for record in records:
             with suppress(NodeError):
                 if (

@@ -50,7 +50,7 @@ def submit_signed(queries: Queries, search: Search, transfer: Transfer) -> list[
             require_no_repeat(members, found, account, window)
             try:
                 check_new_power(queries, account, order.action)
-                tally.send(account, [transfer], queries.deadline())
+                tally.send(search, account, [transfer], queries.deadline())
             except (NodeError, KeyFileError) as error:
                 # Its outcome may have come before it expired, or before its keys were replaced.
                 account = queries.account(order.sender)
@@ -155,10 +155,10 @@ class Submission:
 
     def _send(self, account: Account, transfers: Sequence[Transfer], deadline: Deadline) -> None:
         if self._draft.after is None:
-            self._tally.send(account, transfers, deadline, _UNSETTLING)
+            self._tally.send(self._search, account, transfers, deadline, _UNSETTLING)
             return
         for transfer in transfers:
-            self._tally.send(account, [transfer], deadline, _UNSETTLING)
+            self._tally.send(self._search, account, [transfer], deadline, _UNSETTLING)
             deadline.restart()
             results = (self._results[member.reference] for member in transfer.order.members())
             if not all(isinstance(it, VerifiedReceipt) and it.settled for it in results):

@@ -9,6 +9,7 @@ from .errors import Reused, Voided
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
 from .results import Result
+from .searching import Search
 from .sending import Sending
 from .transfers import Transfer
 
@@ -49,6 +50,7 @@ class Tally:
 
     def send(
         self,
+        search: Search,
         sender: Account,
         transfers: Sequence[Transfer],
         deadline: Deadline,
@@ -62,11 +64,11 @@ class Tally:
             self._sent |= sending.sent
             self._sent_after = dict.fromkeys(set(sending.sent_ids), height) | self._sent_after
             self.take(sending.results)
-            heights = [
-                it.height for it in [*sending.results.values()] if isinstance(it, VerifiedReceipt)
-            ]
-            if heights:
-                trust.acknowledge(max(heights))
+            if receipts := [
+                it for it in [*sending.results.values()] if isinstance(it, VerifiedReceipt)
+            ]:
+                trust.acknowledge(max(it.height for it in receipts))
+                search.keep(sender, receipts)
 
     @contextmanager
     def noting_doubt(self) -> Iterator[None]:

@@ -41,8 +41,18 @@ class _Sessions:
         self.open: dict[tuple[str, str], tuple[str, pkcs11.Session]] = {}
         """By module and label, the PIN and the session."""
 
+    def pause(self) -> None:
+        """A child would inherit the locks that another thread holds inside a token's library."""
+        forks.renew_if_forked()
+        self.lock.acquire()
+
+    def resume(self) -> None:
+        self.lock.release()
+
 
 _sessions = _Sessions()
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(before=_sessions.pause, after_in_parent=_sessions.resume)
 
 
 class Token:
@@ -142,6 +152,8 @@ class Token:
             token = library.get_token(token_label=self._label)
             if token.flags & pkcs11.TokenFlag.USER_PIN_FINAL_TRY:
                 raise self._error("one more wrong PIN would lock it; log in with its own tool")
+            if token.flags & pkcs11.TokenFlag.USER_PIN_COUNT_LOW:
+                self._require_room_for_note()
             try:
                 return token.open(user_pin=pin)
             except (pkcs11.PinIncorrect, pkcs11.PinLenRange):
@@ -150,6 +162,14 @@ class Token:
                     self._refusal_note.touch()
         remedy = f"delete {self._refusal_note}, and load the wallet again with the right one"
         raise self._error(f"it refuses the PIN; {remedy}")
+
+    def _require_room_for_note(self) -> None:
+        try:
+            self._refusal_note.touch()
+            self._refusal_note.unlink()
+        except OSError as error:
+            problem = f"it has refused a PIN, and {self._refusal_note} cannot be written"
+            raise self._error(f"{problem}; check the PIN, and log in with its own tool") from error
 
     def _error(self, problem: str) -> KeyFileError:
         return KeyFileError(f"the wallet keeps its keys in a token, {self._label!r}: {problem}")

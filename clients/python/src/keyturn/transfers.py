@@ -8,7 +8,7 @@ from typing import Annotated, Self
 
 from .blocks import Contents, Header
 from .caching import cached_property
-from .clearing import Accept, AssetCode, Decline, Expire, Hold, Issue, Redeem, Suspend
+from .clearing import Accept, AssetCode, Decline, End, Expire, Hold, Issue, Pledge, Redeem, Suspend
 from .details import NO_DETAILS, Details
 from .encoding import LATER, U8, U32, U64, Decoder, Hash, Marked, decode, encode
 from .errors import Invalid, require
@@ -235,6 +235,12 @@ class Order:
         hashed = digest("transfer-id", encode(self._without_proof))
         mark = _LONG_MARK if self.long or self.after is not None else 0
         return (self.last_valid | mark).to_bytes(8, "big") + hashed[8:]
+
+    def ended_hold(self, outcome: "Outcome") -> Pledge | None:
+        """The chain need not have checked the pledge of an end that it has rejected."""
+        return (
+            self.action.pledge if isinstance(self.action, End) and outcome.reason is None else None
+        )
 
     def is_same_payment(self, other: "Order") -> bool:
         is_rival = (self.sender, self.reference) == (other.sender, other.reference)

@@ -41,6 +41,8 @@ class Trust:
     def __init__(
         self, genesis: Genesis, checkpoint: Checkpoint | None, file: AnchorFile | None
     ) -> None:
+        checkpoint, self._earlier = genesis.checkpoints(checkpoint)
+        """A second checkpoint, until a node has shown that the first descends from it."""
         self.genesis, self.checkpoint = genesis, checkpoint
         self.recent_handovers: OrderedDict[int, Handover] = OrderedDict()
         self._seen = SeenBlocks(checkpoint)
@@ -121,6 +123,9 @@ class Trust:
 
     def _prove(self, node: Node, header: Header) -> Evidence | None:
         anchor = self._follow(node, header)
+        if anchor is not None:
+            self._require_below(node, self._earlier, anchor.header)
+            self._earlier = None
         if anchor is not None and header.height <= anchor.header.height:
             true = anchor.header
             if header.height < true.height:
@@ -130,15 +135,15 @@ class Trust:
             return None
         evidence = fetching.unverified_evidence(node, header)
         Schedule(self.genesis, first=self._committee_of(anchor)).check_evidence(evidence)
-        self._require_checkpoint_below(node, header)
+        self._require_below(node, self._unshown, header)
+        self._unshown = None
         self._seen.add([header, *([evidence.via.descendant] if evidence.via else [])])
         return evidence
 
-    def _require_checkpoint_below(self, node: Node, header: Header) -> None:
-        if (checkpoint := self._unshown) is not None:
+    def _require_below(self, node: Node, checkpoint: Checkpoint | None, header: Header) -> None:
+        if checkpoint is not None:
             block, _ = fetching.ancestor(node, checkpoint.height, header, self.genesis.epoch_blocks)
             require(block.hash == checkpoint.hash, "its history lacks the checkpoint")
-            self._unshown = None
 
     def _follow(self, node: Node, header: Header) -> TrustAnchor | None:
         """Adds handovers until the header is of the newest committee, or before it."""

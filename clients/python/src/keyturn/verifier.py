@@ -24,7 +24,8 @@ class Verifier:
 
     def __init__(self, genesis: Genesis, checkpoint: Checkpoint | None = None) -> None:
         self.genesis = genesis
-        self.checkpoint = checkpoint = checkpoint or genesis.checkpoint
+        checkpoint, self._earlier = genesis.checkpoints(checkpoint)
+        self.checkpoint = checkpoint
         is_from_file = checkpoint == genesis.checkpoint
         self.checkpoint_header = genesis.checkpoint_header if is_from_file else None
         self.schedule = Schedule(genesis)
@@ -81,11 +82,13 @@ class Verifier:
         if self.checkpoint is None:
             raise Invalid("the proof needs a checkpoint")
         end = header if support.path is None else support.path.descendant
-        require(self.checkpoint.is_of(end), "the proof does not end at the checkpoint")
+        is_trusted = any(it and it.is_of(end) for it in (self.checkpoint, self._earlier))
+        require(is_trusted, "the proof does not end at the checkpoint")
         if support.path is not None:
             support.path.check(header, self.genesis.epoch_blocks)
         self._seen.add([header, end])
-        self.checkpoint_header = end
+        if self.checkpoint.is_of(end):
+            self.checkpoint_header = end
 
     def _verify_by_certificate(self, proof: ProofFile, support: ByCertificate) -> None:
         anchor = self.checkpoint_header or proof.checkpoint_header

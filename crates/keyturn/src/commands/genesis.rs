@@ -18,6 +18,10 @@ use crate::files;
 use crate::operator::ceremony::{self, Candidate};
 use crate::operator::{Descriptor, signed};
 use crate::output::{Report, progress};
+use crate::period::format_time;
+
+/// A genesis has the time of its descriptors, so it is ahead only by the founders' clocks.
+const MAX_LEAD_MS: u64 = 60_000;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -89,7 +93,7 @@ impl Command {
                 let signer = candidate.signer(suite)?;
                 let Candidate { operator, weight, out, .. } = candidate;
                 let founder = signed(|| Founder::sign(&name, operator, weight, &signer))?;
-                let time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+                let time_ms = now_ms()?;
                 Descriptor::Founder { time_ms, founder }.publish(&out)
             }
             Self::Build(build) => build.run(),
@@ -140,6 +144,14 @@ impl Verify {
                 format_args!("it is another genesis: its hash is {hash}"),
             ));
         }
+        if genesis.time_ms > now_ms()? + MAX_LEAD_MS {
+            let time = format_time(genesis.time_ms);
+            let cause = format!(
+                "its time, {time}, is ahead of this machine's clock, and no block could have an \
+                 earlier one"
+            );
+            return Err(failure(BAD_INPUT, cause));
+        }
         self.accounts.map(|path| ceremony::read_accounts_of(&genesis, &path)).transpose()?;
         if let Some(home) = self.home {
             let keyring =
@@ -152,6 +164,10 @@ impl Verify {
     }
 }
 
+fn now_ms() -> Result<u64> {
+    Ok(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64)
+}
+
 fn describe(genesis: &Genesis) -> Report {
     let Genesis { name, version, suite, epoch_blocks, block_ms, window_blocks, accounts, .. } =
         genesis;
@@ -159,8 +175,11 @@ fn describe(genesis: &Genesis) -> Report {
     let mut text = format!(
         "Genesis {hash}\nNetwork {name:?}: {suite}, a block every {block_ms} ms, epochs of \
          {epoch_blocks}, a window of {window_blocks}\nProtocol version {version}\n\
-         Accounts: {}, with a supply of {}\n",
-        accounts.count, accounts.supply
+         Accounts: {}, with a supply of {}\nIts time is {}, and a block has at most {} bytes\n",
+        accounts.count,
+        accounts.supply,
+        format_time(genesis.time_ms),
+        genesis.max_block_bytes
     );
     let mut validators = Vec::new();
     let mut operators: BTreeMap<&str, Weight> = BTreeMap::new();
@@ -179,7 +198,8 @@ fn describe(genesis: &Genesis) -> Report {
     let fields = json!({
         "hash": hash, "name": name, "suite": suite, "epoch_blocks": epoch_blocks,
         "block_ms": block_ms, "window_blocks": window_blocks, "accounts": accounts,
-        "validators": validators, "version": version,
+        "validators": validators, "version": version, "time": genesis.time_ms,
+        "max_block_bytes": genesis.max_block_bytes,
     });
     Report::new(&fields, text)
 }

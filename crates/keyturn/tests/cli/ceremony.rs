@@ -149,3 +149,16 @@ fn a_list_is_refused_if_the_genesis_would_fund_another_account_than_it_names() {
         assert!(refusal.contains(&format!("`{name}`")), "{refusal}");
     }
 }
+
+#[test]
+fn a_genesis_shows_its_time_and_does_not_verify_if_that_is_still_to_come() {
+    let sandbox = founders();
+    let shown = sandbox.ok(&format!("{BUILD} --out genesis.json a.json"));
+    let path = sandbox.path("genesis.json");
+    let mut genesis: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    assert_eq!(shown["time"], genesis["time_ms"]);
+    assert_eq!(shown["max_block_bytes"], genesis["max_block_bytes"]);
+    genesis["time_ms"] = json!(genesis["time_ms"].as_u64().unwrap() + 86_400_000);
+    fs::write(&path, genesis.to_string()).unwrap();
+    assert!(sandbox.fails("bad_input", "genesis verify --genesis genesis.json").contains("ahead"));
+}

@@ -476,3 +476,18 @@ fn an_erasure_that_is_cut_short_leaves_no_private_key_in_the_token() {
     let halves = ["Private Key Object", "Public Key Object"].map(|it| objects.matches(it).count());
     assert_eq!(halves, [1, 2], "{objects}");
 }
+
+#[test]
+#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
+fn a_wrong_pin_is_tried_once_also_where_its_refusal_cannot_be_noted() {
+    let sandbox = Sandbox::new();
+    let token = Token::new(&sandbox);
+    token.make("account new bank");
+    std::os::unix::fs::symlink("nowhere/note", sandbox.path("bank/pin-refused")).unwrap();
+    fs::write(sandbox.path("pin"), "a wrong pin").unwrap();
+    for _ in 0..12 {
+        token.refusal("account rekey bank --suite lattice --prepare");
+    }
+    fs::write(sandbox.path("pin"), PIN).unwrap();
+    token.make("account new other");
+}

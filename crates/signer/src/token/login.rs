@@ -139,8 +139,19 @@ impl Login {
         let mut slots = library.get_slots_with_initialized_token()?;
         slots.retain(|&slot| library.get_token_info(slot).is_ok_and(|info| info.label() == label));
         let [slot] = slots[..] else { bail!("{} tokens have the label {label:?}", slots.len()) };
+        let info = library.get_token_info(slot)?;
+        if let Some(note) = self.refusal_note.as_ref().filter(|_| info.user_pin_count_low()) {
+            // The PIN that it refused may be this one.
+            fs::write(note, "").and_then(|()| fs::remove_file(note)).with_context(|| {
+                format!(
+                    "the token has refused a PIN, and {} cannot be written; check the PIN, and log in \
+                     once with the token's own tool",
+                    note.display()
+                )
+            })?;
+        }
         ensure!(
-            !library.get_token_info(slot)?.user_pin_final_try(),
+            !info.user_pin_final_try(),
             "one more wrong PIN would lock the token; log in once with the token's own tool"
         );
         let session = library.open_rw_session(slot)?;
