@@ -6,8 +6,8 @@
 
 **Cause.** The file `pin-refused` was the only memory of a refusal.
 
-**Fix.** The token remembers too. If it says that a PIN has failed since the last login, both clients try one only if they can write that file.
+**Fix.** The token remembers too. Once it says that its count of tries is low, which Kryoptic does only after several failures, both clients try a PIN only if they can write that file.
 
-**Tests.** `a_wrong_pin_is_tried_once_also_where_its_refusal_cannot_be_noted`, and the same steps in `test_tokens.py`.
+**Tests.** `a_wrong_pin_shuts_nobody_out_where_its_refusal_cannot_be_noted`, and the same steps in `test_tokens.py`.
 
-**Cost.** After anyone's wrong PIN, a read-only wallet waits for another user's login. A token that does not report failed tries gets no protection from this.
+**Cost.** While that count is low, a read-only wallet waits for another user's login. A token that does not report failed tries gets no protection from this.

@@ -7,7 +7,7 @@
 | Before version 5, a wallet could pay no further reference once nodes had pruned one of its orders | It kept no record any more | It reads and writes [the command line's](wallet-stopped-at-pruned-orders.md) | `test_a_wallet_pays_on_from_the_record_that_either_client_has_kept` |
 | An old `checkpoint=` hid a newer file | It took the first that was given | Both count | `test_a_given_checkpoint_counts_together_with_the_one_beside_the_genesis` |
 | A stranger's rejected acceptance verified as another's rejected payment | The pledge's names counted whatever the outcome | They count only if the chain has checked them | `test_a_rejected_acceptance_proves_nothing_of_the_payment_that_it_names` |
-| A repeated rekey was a `Conflict` | Its proof is signed anew, so the log shows another id | The receipt decides, and with none the result is unknown | `test_a_repeat_with_other_bytes_is_no_conflict_by_the_log_alone` |
+| The repeat of a pruned hold was a `Conflict` | With another count of blocks, the log shows another id | With no receipt the result is unknown. A rekey seemed to have the same fault, but its id leaves out the proof | `test_a_repeated_hold_is_no_conflict_by_the_log_alone` |
 | A thread got another's `Timeout` | A group shared its leader's error | Each goes on alone for the rest of its own time | `test_a_call_outlasts_the_timeout_of_the_one_that_leads` |
 | A forked child hung in the token | It inherited a lock of the token's library | A fork waits until no thread is in there | `test_holders_who_share_a_token_each_sign_with_their_own_keys` |
 | A list of grants in UTF-16 was refused | Only UTF-8 was read | The byte order mark names the encoding | `test_a_list_of_grants_is_read_in_the_encoding_that_its_mark_names` |

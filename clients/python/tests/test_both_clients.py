@@ -97,7 +97,7 @@ def test_a_given_checkpoint_counts_together_with_the_one_beside_the_genesis(
 ):
     wait_for(client, 3)
     file = shutil.copy(network.directory / "net/genesis.json", tmp_path)
-    network.run("checkpoint", "take", "--out", tmp_path / "genesis.checkpoint")
+    network.run("checkpoint", "take", "--min-nodes=1", "--out", tmp_path / "genesis.checkpoint")
     own = (genesis := Genesis.load(file)).checkpoint
     wait_for(client, own.height + 1)
     given = Checkpoint(own.height + step, client.header(own.height + step).hash)

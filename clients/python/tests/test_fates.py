@@ -17,7 +17,6 @@ from keyturn import (
     Pay,
     Payment,
     Reason,
-    Signer,
     TermsFile,
     TooOld,
     Wallet,
@@ -287,20 +286,15 @@ def test_a_rejected_acceptance_proves_nothing_of_the_payment_that_it_names(clien
             client.verifier.verify(receipt.proof, allow_rejected=True, **names)
 
 
-def test_a_repeat_with_other_bytes_is_no_conflict_by_the_log_alone(network, client, bank, shop):
-    bank.add(signer := Signer.generate("lattice"))
-    first, hidden = client.rekey(bank, signer, "KEYS"), ["POST"]
+def test_a_repeated_hold_is_no_conflict_by_the_log_alone(network, client, bank, shop):
     client.hold(bank, shop, 5, "A", seconds=3600)
 
     def answer(_, request):
-        is_hidden = request.method in hidden and request.url.path.startswith("/v1/transfers")
+        is_hidden = request.url.path.startswith("/v1/transfers")
         return refusal("pruned" if request.method == "GET" else "frozen") if is_hidden else None
 
-    with fronted(network, answer, "node") as later:
-        assert later.rekey(bank, signer, "KEYS") == first
-        hidden.append("GET")
-        with pytest.raises(NodeError):
-            later.hold(bank, shop, 5, "A", seconds=1800)
+    with fronted(network, answer, "node") as later, pytest.raises(NodeError):
+        later.hold(bank, shop, 5, "A", seconds=1800)
 
 
 def test_a_late_answer_earns_a_silent_node_the_full_patience_again():

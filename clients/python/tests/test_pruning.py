@@ -44,6 +44,7 @@ def test_a_wallet_never_repeats_what_it_has_sent_whatever_since_says(
     assert [client.account(it.account).balance for it in (stored, old)] == [999, 998]
 
 
+@pytest.mark.parametrize("network", [4], indirect=True)
 def test_a_wallet_pays_on_from_the_record_that_either_client_has_kept(
     network, client, shop, tmp_path
 ):
@@ -56,7 +57,7 @@ def test_a_wallet_pays_on_from_the_record_that_either_client_has_kept(
     assert client.pay(bank, shop, 1, "D").settled
     with pytest.raises(ReceiptsPruned, match="All payments are settled"):
         client.pay_many(bank, [Payment(shop, 1, name) for name in "ABCDE"])
-    assert network.run(*transfer, "A")["earlier"]
+    assert "settled" in network.attempt(*transfer, "A").stdout
     assert client.account(bank.account).balance == 995
 
 

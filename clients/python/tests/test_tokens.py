@@ -32,7 +32,7 @@ for wrong, problem in ((None, "give its PIN"), ("wrong pin", "refuses the PIN"))
 os.remove("ann/pin-refused")
 os.symlink("nowhere/note", "ann/pin-refused")
 for _ in range(12):
-    with pytest.raises(KeyFileError, match="cannot be written"):
+    with pytest.raises(KeyFileError, match="PIN"):
         client.pay(Wallet.load("ann", "wrong pin"), shop, 1, "INV-1")
 os.remove("ann/pin-refused")
 assert all(it.settled for it in client.pay_many(ann, [(shop, 1, f"P-{n}") for n in range(300)]))

@@ -11,7 +11,7 @@ from .log import LogEntry, LogProof
 from .node import encoded_field, field
 from .queries import Queries
 from .reader import Account, Reader, VerifiedReceipt
-from .transfers import Order, Reason, ReceiptDecoder, Rekey, Unpaid
+from .transfers import Order, Reason, ReceiptDecoder, Unpaid
 
 
 class Conflict(KeyturnError):
@@ -116,15 +116,14 @@ class Judge:
             try:
                 first = reader.receipt(entry.transfer)
             except NodeError as error:
-                # A repeat of these can have other bytes, so only the order itself tells.
-                is_hold = isinstance(order.action, Hold) and entry.outcome.hold is Unpaid.HELD
-                if is_hold or (isinstance(order.action, Rekey) and entry.settled):
+                # A hold's repeat can have another count of blocks, so only the order itself tells.
+                if isinstance(order.action, Hold) and entry.outcome.hold is Unpaid.HELD:
                     problem = (
                         f"the reference was used at height {entry.height}, perhaps by this order"
                     )
                     raise NodeError(error.code, f"{problem}: {error.args[1]}") from None
                 return Conflict(entry)
-            return first if first.order.is_same_payment(order) else Conflict(first)
+            return Conflict(first)
         if entry.height not in self._headers:
             self._headers[entry.height] = reader.header(entry.height, known=True)
             reader.node.note_progress()

@@ -141,7 +141,7 @@ fn an_account_keeps_its_id_and_money_through_every_suite() {
     assert!(stolen.unwrap().success());
 
     for suite in ["ed25519+ml-dsa-65", "ml-dsa-65"] {
-        sandbox.ok(&format!("account rekey wallet --suite {suite}"));
+        sandbox.ok(&format!("account rekey wallet --without-backup --suite {suite}"));
         sandbox.ok("transfer --from wallet --to test:1 --amount 10 --again");
         let shown = sandbox.ok("account show wallet");
         assert_eq!((&shown["id"], &shown["suite"]), (&id, &Value::from(suite)));

@@ -170,6 +170,14 @@ fn the_second_step_of_an_earlier_rekey_does_not_bring_replaced_keys_back() {
 }
 
 #[test]
+fn a_script_gets_a_moment_for_the_backup_unless_it_declines() {
+    let sandbox = open_bank();
+    assert!(sandbox.fails("refused", "account rekey bank --suite lattice").contains("--prepare"));
+    assert!(!sandbox.path("bank/keys/ml-dsa-65.0.key").exists());
+    sandbox.ok("account rekey bank --suite lattice --without-backup");
+}
+
+#[test]
 fn at_a_terminal_a_rekey_waits_for_the_backup() {
     let sandbox = open_bank();
     let rekey = |words: &str, backup: &str, answer: &str| {

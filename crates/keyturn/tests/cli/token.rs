@@ -479,7 +479,7 @@ fn an_erasure_that_is_cut_short_leaves_no_private_key_in_the_token() {
 
 #[test]
 #[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
-fn a_wrong_pin_is_tried_once_also_where_its_refusal_cannot_be_noted() {
+fn a_wrong_pin_shuts_nobody_out_where_its_refusal_cannot_be_noted() {
     let sandbox = Sandbox::new();
     let token = Token::new(&sandbox);
     token.make("account new bank");

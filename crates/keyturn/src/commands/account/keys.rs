@@ -70,8 +70,12 @@ impl Rekey {
     pub fn run(self) -> Result<Report> {
         let (wallet, store) = (Wallet::open(&self.wallet)?, store(&self.wallet)?);
         let (prepared, mut keys) = (Prepared::of(&self.wallet), self.keys);
-        let asks = can_ask() && !self.without_backup;
-        if let Some(suite) = self.suite.filter(|_| self.prepare || asks) {
+        if let Some(suite) = self.suite.filter(|_| !self.without_backup) {
+            if !self.prepare && !can_ask() {
+                let cause = "no backup would have the new keys. Make them with --prepare, back up the \
+                             wallet, and send them with --keys. Or else give --without-backup";
+                return Err(failure("refused", cause));
+            }
             let older = store.keyring().code(BAD_INPUT)?;
             if !self.prepare {
                 let present = async |light| present_signer(&light, wallet.id, &older).await;

@@ -49,7 +49,7 @@ fn a_repeat_below_the_floor_gets_its_first_outcome_and_only_a_statement_shows_to
     assert_eq!(sandbox.ok(&next)["earlier"], false);
     assert_eq!(sandbox.ok(&pay("rent", 1))["id"], rent["id"]);
     assert_eq!(balance(&sandbox), 998);
-    sandbox.ok("account rekey bank --suite hybrid");
+    sandbox.ok("account rekey bank --without-backup --suite hybrid");
 }
 
 #[test]

@@ -136,7 +136,7 @@ fn an_interrupt_says_what_is_in_doubt() {
     for (command, doubt) in [
         (PAY, "5 are in doubt"),
         ("transfer --from bank --to test:1 --amount 1", "retry only with --reference"),
-        ("account rekey bank --suite hybrid", "may still commit"),
+        ("account rekey bank --without-backup --suite hybrid", "may still commit"),
     ] {
         let deaf = Relay::new(&net.network.validators[0].api, "/v1/transfers", Fault::Swallow);
         let mut run = sandbox.keyturn(&format!("{command} --node {}", deaf.url));
