@@ -61,7 +61,11 @@ class Folder:
     """`whole` has all orders up to some block, and each `.receipts` file some later ones."""
 
     def __init__(self, top: Path, network: bytes, account: bytes) -> None:
-        self._path, self._account = top / f"orders-{network.hex()}", account
+        self._path, self._account = self.path_in(top, network), account
+
+    @staticmethod
+    def path_in(top: Path, network: bytes) -> Path:
+        return top / f"orders-{network.hex()}"
 
     def read(self) -> Record:
         # In this order, whatever another process moves into `whole` is in one of the two.

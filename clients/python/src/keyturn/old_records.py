@@ -37,8 +37,8 @@ def records_in(
         (wallet and wallet / "sent", _read_directory),
         (wallet and wallet / "sent.sqlite", _read_sqlite),
         (of_machine, _read_directory),
-        (wallet and wallet / "sent", _read_kept),
-        (of_machine, _read_kept),
+        (wallet and Folder.path_in(wallet / "sent", network), _read_kept),
+        (of_machine and Folder.path_in(of_machine, network), _read_kept),
     ]
     records = []
     for path, read in places:
@@ -47,9 +47,7 @@ def records_in(
                 records.append(read(path, network, account))
         except (Invalid, KeyFileError, OSError, UnicodeError, sqlite3.Error) as error:
             _log.warning("cannot use the record of orders in %s: %s", path, error)
-    return sorted(
-        (it for it in records if it.mark.end or it.receipts), key=lambda record: -record.mark.end
-    )
+    return sorted(records, key=lambda record: -record.mark.end)
 
 
 def wakes_after(directory: Path | None, references: Collection[bytes]) -> int:
@@ -114,8 +112,8 @@ def _unpack(data: bytes, count: int) -> list[Use]:
     return [Use(**vars(decoder.read(Own))) for _ in range(count)]
 
 
-def _read_kept(top: Path, network: bytes, account: bytes) -> Record:
-    return Folder(top, network, account).read()
+def _read_kept(folder: Path, network: bytes, account: bytes) -> Record:
+    return Folder(folder.parent, network, account).read()
 
 
 @dataclass(frozen=True)
