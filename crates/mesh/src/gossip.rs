@@ -1,7 +1,7 @@
 //! What validators tell each other about themselves: their addresses and their condition.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use keyturn_chain::ValidatorId;
 use keyturn_protocol::Peer;
@@ -21,8 +21,11 @@ use crate::PeerAddress;
 
 /// Present on a validator that announces its address and dials those that others announce.
 pub struct Discovery {
-    /// The address to announce. Without one, it is this end's of the first link to a validator or a listed guest.
+    /// The address to announce, if the settings give one.
     own_address: Option<PeerAddress>,
+    /// Otherwise it is this end's of the first link to a validator or a listed guest. A loopback one
+    /// lasts only until there is a link to another machine.
+    guess: Option<IpAddr>,
     pub own: Option<Announcement>,
     ticks_to_ask: u32,
 }
@@ -36,7 +39,8 @@ impl Mesh {
     ) {
         let listening = Some(self.address).filter(|address| !address.ip().is_unspecified());
         let own_address = advertise.or(listening.map(PeerAddress::from));
-        self.discovery = Some(Discovery { own_address, own: None, ticks_to_ask: ASK_TICKS });
+        self.discovery =
+            Some(Discovery { own_address, guess: None, own: None, ticks_to_ask: ASK_TICKS });
         self.directory = Directory::new(learned);
         self.retarget();
     }
@@ -46,9 +50,9 @@ impl Mesh {
         let is_other_member = |id: ValidatorId| {
             Some(id) != self.credentials.validator && self.credentials.current_keys(id).is_some()
         };
-        let announced = self.directory.addresses().iter();
-        let announced = announced.filter(|(id, _)| self.discovers() && is_other_member(**id));
-        let announced = announced.map(|(id, address)| (address.clone(), Origin::Announced(*id)));
+        let announced = self.directory.places();
+        let announced = announced.filter(|(id, _)| self.discovers() && is_other_member(*id));
+        let announced = announced.map(|(id, address)| (address.clone(), Origin::Announced(id)));
         let configured = self.configured.iter().map(|it| (it.clone(), Origin::Configured));
         self.dialer.set_addresses(announced.chain(configured).collect());
     }
@@ -89,18 +93,22 @@ impl Mesh {
 
     /// Signs this node's address, at the start and again under new keys.
     fn sign_address(&mut self) {
-        let local = || {
+        let guesses =
+            |it: &Discovery| it.own_address.is_none() && it.guess.is_none_or(|ip| ip.is_loopback());
+        let local = self.discovery.as_ref().filter(|it| guesses(it)).and_then(|_| {
             let links = self.validator_links().chain(self.listed_guest_links());
-            let local = links.filter_map(|id| self.links[&id].channel.local_ip());
-            Some(
-                SocketAddr::new(local.min_by_key(|ip| ip.is_loopback())?, self.address.port())
-                    .into(),
-            )
-        };
-        let address = self.discovery.as_ref().and_then(|it| it.own_address.clone().or_else(local));
+            links
+                .filter_map(|id| self.links[&id].channel.local_ip())
+                .min_by_key(IpAddr::is_loopback)
+        });
         let (Some(discovery), Some(prover)) = (&mut self.discovery, &self.prover) else { return };
-        discovery.own_address = address;
-        if let Some(address) = &discovery.own_address
+        discovery.guess = local.filter(|ip| !ip.is_loopback()).or(discovery.guess).or(local);
+        let guessed = discovery.guess.map(|ip| SocketAddr::new(ip, self.address.port()).into());
+        let address = discovery.own_address.clone().or(guessed);
+        discovery.own.take_if(|own| {
+            address.as_ref().is_some_and(|it| it.as_str() != own.whereabouts.address)
+        });
+        if let Some(address) = address
             && discovery.own.as_ref().is_none_or(|own| own.keys != prover.keys)
         {
             let time_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
@@ -122,11 +130,16 @@ impl Mesh {
     fn ask_for_addresses(&mut self) {
         let Some(discovery) = &mut self.discovery else { return };
         discovery.ticks_to_ask = discovery.ticks_to_ask.checked_sub(1).unwrap_or(ASK_TICKS);
-        if discovery.ticks_to_ask > 0 || !self.linked.lacks_a_validator {
+        if discovery.ticks_to_ask > 0 {
+            return;
+        }
+        self.confirm_addresses();
+        if !self.linked.lacks_a_validator {
             return;
         }
         let missing = self.other_members().filter(|id| !self.linked.validators.contains(id));
-        let wanted = Vec::from_iter(missing.map(|id| (id, self.directory.time_of(id))));
+        let since = |id| if self.has_only_stopped(id) { 0 } else { self.directory.time_of(id) };
+        let wanted = Vec::from_iter(missing.map(|id| (id, since(id))));
         self.ask_as_new_seat(&wanted);
         let ask = Signal::WantAddresses(wanted);
         let rng = &mut rand::rng();
@@ -175,14 +188,42 @@ impl Mesh {
         from: Peer,
         announcement: Announcement,
     ) -> Result<(), Fault> {
-        self.link(id)?.credit -= verifying_cost_bytes(&announcement.signatures) as isize;
-        let is_own = Peer::Validator(announcement.whereabouts.validator) == from;
-        let source = if is_own { Source::Signer } else { Source::Relay };
-        let keys = self.credentials.current_keys(announcement.whereabouts.validator);
-        if self.directory.take(announcement, source, keys, &self.credentials.network)? {
-            self.has_learned = true;
+        let link = self.link(id)?;
+        link.credit -= verifying_cost_bytes(&announcement.signatures) as isize;
+        let Whereabouts { validator, ref address, .. } = announcement.whereabouts;
+        let is_loopback = address.parse().is_ok_and(|it: PeerAddress| it.is_loopback());
+        if is_loopback && !link.remote.ip().to_canonical().is_loopback() {
+            return Ok(());
+        }
+        let source = match from == Peer::Validator(validator) {
+            true => Source::Signer,
+            false if self.has_only_stopped(validator) => Source::Search,
+            false => Source::Relay,
+        };
+        let is_known =
+            self.directory.places().any(|(id, it)| id == validator && it.as_str() == address);
+        let keys = self.credentials.current_keys(validator);
+        let taken = self.directory.take(announcement, source, keys, &self.credentials.network)?;
+        self.has_learned |= taken.is_some() && !is_known;
+        if source == Source::Signer && taken.is_some() {
+            self.link(id)?.heard_address = taken;
         }
         Ok(())
+    }
+
+    /// Whether `validator` has links, but only to processes that have stopped signing.
+    pub(super) fn has_only_stopped(&self, validator: ValidatorId) -> bool {
+        let route = self.routes.get(&Peer::Validator(validator));
+        route.is_some_and(|ids| {
+            ids.iter().filter_map(|id| self.links.get(id)).all(|it| it.has_stopped())
+        })
+    }
+
+    /// Keeps the addresses of the processes that vote.
+    fn confirm_addresses(&mut self) {
+        for (validator, address) in self.links.values().filter_map(|link| link.voters_address()) {
+            self.has_learned |= self.directory.confirm(validator, address);
+        }
     }
 
     /// Acts once a tick on all the addresses that came in during it.
@@ -200,7 +241,7 @@ impl Mesh {
     ) -> Result<(), Fault> {
         let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
         for (validator, time_ms) in BTreeMap::from_iter(wanted) {
-            if let Some(newer) = self.directory.newer_than(validator, time_ms) {
+            for newer in self.directory.newer_than(validator, time_ms) {
                 link.credit -= SIGNATURE_COST_BYTES as isize;
                 link.signal(&Signal::Address(newer.clone()));
             }

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::net::SocketAddr;
 use std::time::Instant;
 
+use keyturn_api::Absence;
 use keyturn_chain::ValidatorId;
 use keyturn_crypto::Hash;
 use keyturn_protocol::Peer;
@@ -23,6 +24,7 @@ use super::process::Instance;
 use super::pulse::Pulse;
 use super::ration::Ration;
 use super::tls::Tls;
+use crate::PeerAddress;
 
 /// Round trips count as alike in steps of this.
 const ALIKE_MS: u128 = 32;
@@ -57,6 +59,9 @@ pub struct Link {
     /// The last [`Signal::LacksKey`] of this node, and of the peer.
     told_keyless: Option<ValidatorId>,
     pub heard_keyless: Option<ValidatorId>,
+    /// What the peer last said of itself.
+    pub heard_condition: Option<Condition>,
+    pub heard_address: Option<PeerAddress>,
 }
 
 pub struct Session {
@@ -117,6 +122,8 @@ impl Link {
             told_address: None,
             told_keyless: None,
             heard_keyless: None,
+            heard_condition: None,
+            heard_address: None,
         })
     }
 
@@ -204,6 +211,21 @@ impl Link {
         {
             self.signal(&Signal::Address(address.clone()));
         }
+    }
+
+    /// Whether the peer says that it signs no more, as a machine does that its validator has left.
+    pub fn has_stopped(&self) -> bool {
+        let trouble = self.heard_condition.and_then(Condition::trouble);
+        matches!(trouble, Some(Absence::Twin | Absence::HeldBack))
+    }
+
+    /// The peer's validator and address, if it says that it votes.
+    pub fn voters_address(&self) -> Option<(ValidatorId, &PeerAddress)> {
+        let Peer::Validator(validator) = self.peer()? else { return None };
+        self.heard_condition?
+            .trouble()
+            .is_none()
+            .then_some((validator, self.heard_address.as_ref()?))
     }
 
     /// Says which validator's key this node lacks, if that has changed.

@@ -104,7 +104,8 @@ impl Mesh {
     }
 
     fn survey(&self) -> Linked {
-        let validators: HashSet<_> = self.linked_validators().collect();
+        let validators: HashSet<_> =
+            self.linked_validators().filter(|id| !self.has_only_stopped(*id)).collect();
         let lacks_a_validator = self.other_members().any(|id| !validators.contains(&id));
         Linked {
             instances: guest_numbers(&self.links).map(|(instance, _)| instance).collect(),

@@ -157,6 +157,9 @@ impl Mesh {
             Incoming::Signal(gossip) => match (gossip, peer) {
                 (Signal::Condition(condition), Peer::Validator(from)) => {
                     self.board.contacts.lock().entry(from).or_default().condition = Some(condition);
+                    let had_stopped = link.has_stopped();
+                    link.heard_condition = Some(condition);
+                    self.must_reroute |= link.has_stopped() != had_stopped;
                 }
                 (Signal::Address(announcement), _)
                     if matches!(peer, Peer::Validator(_)) || link.is_listed_guest(&self.dialer) =>
@@ -205,10 +208,10 @@ impl Mesh {
         let mut called_there = Vec::new();
         if let Some(target) = link.dialed.take() {
             self.dialer.found(target, instance);
-        } else if identity.validator().is_some() {
+        } else if let Some(validator) = identity.validator() {
             let address = SocketAddr::new(link.remote.ip().to_canonical(), hello.port);
             let is_linked = |it| guest_number(&self.links, it).is_some();
-            called_there = self.dialer.claimed(address, instance, is_linked);
+            called_there = self.dialer.claimed(address, (validator, instance), is_linked);
         }
         self.hellos += 1;
         let guest = known_as.unwrap_or(self.hellos);

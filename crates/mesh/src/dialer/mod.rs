@@ -38,8 +38,9 @@ pub enum Origin {
 #[derive(Default)]
 pub struct Linked {
     pub instances: HashSet<Instance>,
+    /// Those with a linked process that has not stopped signing.
     pub validators: HashSet<ValidatorId>,
-    /// Whether a member of the committee has no link.
+    /// Whether a member of the committee is not among those.
     pub lacks_a_validator: bool,
 }
 
@@ -250,7 +251,7 @@ impl Dialer {
         }
         let mut in_turn = self.targets.range(self.last_checked + 1..).chain(&self.targets);
         (self.last_checked, _) = in_turn
-            .find(|(_, target)| target.origin == Origin::Configured && target.is_covered(linked))
+            .find(|(_, target)| !target.is_for_a_linked(linked) && target.is_covered(linked))
             .map(|(&id, target)| (id, target))?;
         Some(self.last_checked)
     }
@@ -301,12 +302,15 @@ impl Dialer {
     pub fn claimed(
         &mut self,
         address: SocketAddr,
-        instance: Instance,
+        (validator, instance): (ValidatorId, Instance),
         is_linked: impl Fn(Instance) -> bool,
     ) -> Vec<TargetId> {
         let (mut covered, mut has_healed) = (Vec::new(), false);
         for (&id, target) in self.targets.iter_mut().filter(|it| it.1.resolved.contains(&address)) {
-            if !matches!(target.found, Found::Process(found) if is_linked(found)) {
+            // Validators behind one public address can listen on the same inner port.
+            let is_anothers =
+                matches!(target.origin, Origin::Announced(other) if other != validator);
+            if !is_anothers && !matches!(target.found, Found::Process(found) if is_linked(found)) {
                 covered.push(id);
                 has_healed |= target.note(Found::Process(instance));
                 if matches!(target.state, State::Connecting(_)) {
@@ -324,12 +328,17 @@ impl Dialer {
 impl Target {
     /// Whether a link from here would lead to a peer that has one already.
     fn is_covered(&self, linked: &Linked) -> bool {
-        match (self.origin, self.found) {
-            (Origin::Announced(validator), _) if linked.validators.contains(&validator) => true,
-            (_, Found::Process(instance)) => linked.instances.contains(&instance),
-            (_, Found::ThisNode) => true,
-            (_, Found::Nobody) => false,
+        match self.found {
+            _ if self.is_for_a_linked(linked) => true,
+            Found::Process(instance) => linked.instances.contains(&instance),
+            Found::ThisNode => true,
+            Found::Nobody => false,
         }
+    }
+
+    /// Whether it is only known as the address of a validator that has a link.
+    fn is_for_a_linked(&self, linked: &Linked) -> bool {
+        matches!(self.origin, Origin::Announced(validator) if linked.validators.contains(&validator))
     }
 
     fn look_up(&mut self, id: TargetId, resolver: &mut Resolver, now: u64) {

@@ -150,7 +150,7 @@ fn only_the_newest_announcement_by_a_members_current_keys_counts() {
     let mut take = |announcement, source, committee: &keyturn_chain::Committee| {
         let keys = committee.member(id).map(|member| &member.keys);
         let taken = directory.take(announcement, source, keys, &genesis.hash());
-        taken.map(|_| directory.addresses()[&id].to_string()).ok()
+        taken.map(|_| directory.places().last().unwrap().1.to_string()).ok()
     };
     assert_eq!(take(at(5, "a.test:1"), Source::Relay, &classical).unwrap(), "a.test:1");
     assert_eq!(take(at(4, "old.test:1"), Source::Relay, &classical).unwrap(), "a.test:1");
@@ -172,4 +172,90 @@ fn a_validators_condition_reaches_its_peers_and_outlives_its_link() {
     run_until(&mut nodes, |nodes| contact(&nodes[0]) == Contact { is_linked: true, condition });
     nodes.pop();
     run_until(&mut nodes, |nodes| contact(&nodes[0]) == Contact { is_linked: false, condition });
+}
+
+/// A process of validator `id` that has stopped for a twin.
+fn left_machine(id: u32, dials: &[SocketAddr]) -> TestNode {
+    let node = discovering(id, dials);
+    *node.mesh.board.trouble.lock() = Some(keyturn_api::Absence::Twin);
+    node
+}
+
+fn has_link(from: &TestNode, to: &TestNode) -> bool {
+    let mut sessions =
+        from.mesh.links.values().filter(|it| it.is_routed).flat_map(|it| &it.session);
+    sessions.any(|session| session.instance.tls == to.mesh.tls.key)
+}
+
+#[test]
+fn the_address_that_is_kept_for_the_next_start_is_that_of_the_process_that_votes() {
+    let mut nodes = vec![discovering(0, &[])];
+    let (first, id) = ([nodes[0].address], ValidatorId(1));
+    nodes.push(discovering(1, &first));
+    run_until(&mut nodes, |nodes| nodes[0].mesh.directory.time_of(id) > 0);
+    let announced = nodes[0].mesh.directory.time_of(id);
+    nodes.push(left_machine(1, &first));
+    run_until(&mut nodes, |nodes| nodes[0].mesh.directory.time_of(id) > announced);
+    let is_kept = |nodes: &[TestNode], at: usize| {
+        nodes[0].mesh.directory.addresses()[&id] == nodes[at].address.into()
+    };
+    assert!(is_kept(&nodes, 1));
+    let trouble = nodes[2].mesh.board.trouble.lock().take();
+    *nodes[1].mesh.board.trouble.lock() = trouble;
+    run_until(&mut nodes, |nodes| is_kept(nodes, 2));
+}
+
+#[test]
+fn validators_that_have_moved_link_though_each_reaches_the_others_left_machine() {
+    for announces_last in [false, true] {
+        let mut nodes = vec![discovering(0, &[])];
+        let first = nodes[0].address;
+        nodes.extend([3, 1, 2].map(|id| left_machine(id, &[first])));
+        *nodes[1].mesh.board.trouble.lock() = None;
+        run_until(&mut nodes, is_full_mesh);
+        // They discover nothing until they have their links to the left machines.
+        let [old_1, old_2] = [2, 3].map(|at| nodes[at].address);
+        nodes.extend(
+            [(1, old_2), (2, old_1)].map(|(id, old)| TestNode::dialing(Some(id), &[first, old])),
+        );
+        run_until(&mut nodes, |it| has_link(&it[4], &it[3]) && has_link(&it[5], &it[2]));
+        nodes[4..].iter_mut().for_each(|node| node.mesh.discover(None, [].into()));
+        nodes[4..].iter_mut().for_each(|node| node.mesh.tick());
+        std::thread::sleep(Duration::from_millis(2));
+        for node in nodes[2..4].iter_mut().filter(|_| announces_last) {
+            node.mesh.discover(None, [].into());
+            node.mesh.links.values_mut().for_each(|it| it.age_ticks = limits::RETELL_TICKS - 1);
+        }
+        run_until(&mut nodes, |nodes| has_link(&nodes[4], &nodes[5]));
+    }
+}
+
+/// As behind one public address, where two validators listen on the same inner port.
+#[test]
+fn a_caller_that_seems_to_listen_at_another_validators_address_does_not_stand_in_for_that() {
+    let mut nodes = vec![TestNode::dialing(Some(0), &[]), TestNode::dialing(Some(2), &[])];
+    let shared = nodes[1].address;
+    nodes[0].mesh.discover(None, [(ValidatorId(2), shared.into())].into());
+    nodes[0].mesh.next_tick += Duration::from_secs(600);
+    nodes.push(TestNode::dialing(Some(1), &[nodes[0].address]));
+    nodes[2].mesh.address = shared;
+    run_until(&mut nodes, |nodes| nodes[0].peers.contains(&validator(1)));
+    nodes[0].mesh.next_tick = Instant::now();
+    run_until(&mut nodes, |nodes| nodes[0].peers.contains(&validator(2)));
+}
+
+#[test]
+fn a_loopback_address_is_not_taken_from_another_machine() {
+    let mut nodes = vec![discovering(0, &[])];
+    nodes.push(TestNode::dialing(Some(1), &[nodes[0].address]));
+    run_until(&mut nodes, is_full_mesh);
+    let (id, prover) = (ValidatorId(1), nodes[1].mesh.prover.clone().unwrap());
+    let mesh = &mut nodes[0].mesh;
+    let link = mesh.routes[&validator(1)][0];
+    for (from, is_taken) in [([192, 0, 2, 1], false), ([127, 0, 0, 1], true)] {
+        mesh.link(link).unwrap().remote.set_ip(from.into());
+        let at = Whereabouts { validator: id, time_ms: 1, address: "127.0.0.1:1".into() };
+        mesh.take_address(link, validator(1), prover.announce(at).unwrap()).unwrap();
+        assert_eq!(mesh.directory.addresses().contains_key(&id), is_taken);
+    }
 }
