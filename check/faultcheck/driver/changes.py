@@ -5,8 +5,6 @@ import json
 import shutil
 from pathlib import Path
 
-from keyturn.encoding import encode
-from keyturn.hashing import digest
 from keyturn.keys import Keys
 
 from ..program import attempt, keyturn, until
@@ -182,11 +180,7 @@ async def miss_the_window(f: Faults) -> None:
 
         new, grants = f.net.directory / "replacement.json", f.net.directory / "grants.csv"
         await keyturn("key", "replace", *home, "--out", new)
-        keys = Keys.from_json(json.loads(new.read_text())["keys"])
-        # Before version 5, only its operator can tell a node that these were on no other machine.
-        with (f.net.home(laggard) / "data/signing.keys").open("a") as known:
-            known.writelines(f"\n{digest('key', encode(key)).hex()}\n" for key in keys.keys)
-        fingerprint = keys.fingerprint
+        fingerprint = Keys.from_json(json.loads(new.read_text())["keys"]).fingerprint
         grants.write_text(f"holder,old_keys,new_keys\n{laggard},,{fingerprint.hex()}\n")
         await activation(
             f, laggard, await propose(f, prompt, "--grant-keys", grants, "--min-ready", "0.67")

@@ -316,10 +316,11 @@ impl Core {
 
     /// Whether it may report ready for the next committee, with the keys that have these fingerprints.
     pub fn can_pledge(&self, seat: NextSeat, keys: &[Hash]) -> bool {
-        let would_be_lost = |open| self.restart.would_be_lost(keys, open, &self.own);
+        let would_be_lost =
+            |open| self.restart.would_be_lost((seat, keys), open, &self.own, self.is_voting());
         match self.standing() {
             _ if !self.restart.may_offer_id(self.height()) => false,
-            _ if seat == NextSeat::Kept && self.open.as_ref().is_some_and(would_be_lost) => false,
+            _ if self.open.as_ref().is_some_and(would_be_lost) => false,
             Standing::Voting
             | Standing::Unregistered(_)
             | Standing::MissingKey(_)

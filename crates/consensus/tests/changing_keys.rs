@@ -144,6 +144,20 @@ fn a_record_that_has_voted_with_its_first_keys_goes_on_with_later_ones() {
 }
 
 #[test]
+fn a_wiped_node_that_is_resumed_at_its_rotation_needs_no_second_resume() {
+    let open = Process::before_handover(0);
+    let mut process = Process::start(open, |start| {
+        (start.record_lost, start.signed) = (true, vec![skip(open, ME)])
+    });
+    process.core.step(Input::StrangeKeys(vec![key(OTHER_KEY).public().fingerprint()]));
+    process.give_keys([ME, OTHER_KEY]);
+    process.stall([(0, false), (1, false)]);
+    process.core.step(Input::Resume);
+    process.hand_over_to_key(OTHER_KEY);
+    assert!(process.core.is_voting());
+}
+
+#[test]
 fn a_process_asks_anew_when_its_empty_signer_gets_the_keys() {
     let mut process = Process::start(OPEN, |start| {
         (start.guarding, start.record_lost) = (Guarding::Partial, true);
@@ -211,7 +225,7 @@ fn in_a_needed_new_seat(made: u32, has_heard_a_quorum: bool) -> (bool, bool) {
     });
     process.pass(blocks, true);
     process.hear(ME, true, false, Vec::new());
-    let reports = process.core.can_pledge(NextSeat::New, &fingerprints(OTHER_KEY));
+    let reports = process.core.can_pledge(NextSeat::NewAndNeeded, &fingerprints(OTHER_KEY));
     process.hand_over_to_key(OTHER_KEY);
     process.stall([(0, false), (1, false)]);
     (reports, process.core.is_voting())
@@ -227,10 +241,11 @@ fn a_new_seat_with_no_id_resumes_a_stall_only_in_the_home_that_made_its_keys() {
 }
 
 #[test]
-#[should_panic(expected = "it reports ready, and is then held back")]
-fn known_limit_before_version_5_a_needed_new_seat_reports_ready_only_if_it_will_vote() {
-    let (reports, votes) = in_a_needed_new_seat(OTHER_KEY + 1, true);
-    assert!(votes || !reports, "it reports ready, and is then held back");
+fn before_version_5_a_needed_new_seat_reports_ready_only_if_it_will_vote() {
+    for (made, has_heard_a_quorum) in [(OTHER_KEY, true), (OTHER_KEY + 1, true), (ME, false)] {
+        let is_own = made == OTHER_KEY;
+        assert_eq!(in_a_needed_new_seat(made, has_heard_a_quorum), (is_own, is_own), "key {made}");
+    }
 }
 
 #[test]
@@ -244,4 +259,21 @@ fn a_process_that_was_once_held_back_does_not_say_so_again_after_a_pause() {
     assert!(process.core.is_voting());
     process.core.step(Input::LeftBehind);
     assert_eq!(process.core.standing(), Standing::CatchingUp);
+}
+
+#[test]
+fn a_record_speaks_for_an_added_key_that_is_put_back_only_at_the_height_after_its_last_vote() {
+    let lattice = keyturn_crypto::SecretKey::from_seed(keyturn_crypto::Scheme::ML_DSA_65, &[9; 32]);
+    for (classical, missed, is_lost) in [(ME, 0, false), (ME, 1, true), (OTHER_KEY, 0, true)] {
+        let open = Process::before_handover(missed);
+        let mut process = Process::start(open, |start| start.signed = vec![skip(open, ME)]);
+        process.pass(missed, false);
+        let keys = vec![key(classical), lattice.clone()];
+        process.hand_over_to(&keys);
+        process
+            .core
+            .step(Input::StrangeKeys(keys.iter().map(|it| it.public().fingerprint()).collect()));
+        process.core.step(Input::Keys(Arc::new(Keyring(keys))));
+        assert_eq!(process.core.is_record_lost(), is_lost, "key {classical}, {missed} missed");
+    }
 }

@@ -69,8 +69,13 @@ impl Governance {
     /// Whether `validator` should now send what must commit by the block at `last`. Validators take
     /// turns for as long as a message could be lost, and still be repeated.
     pub(crate) fn is_turn_of(&self, validator: ValidatorId, last: Height) -> bool {
-        last.since(self.height) <= 2 * TRANSIT_BLOCKS
+        self.is_near(last)
             || (self.height + u64::from(validator.0)).0.is_multiple_of(self.report_spread())
+    }
+
+    /// Whether a message that is lost now could not be repeated by the block at `last`.
+    pub(crate) fn is_near(&self, last: Height) -> bool {
+        last.since(self.height) <= 2 * TRANSIT_BLOCKS
     }
 
     /// The number of blocks over which the validators spread their reports.
@@ -87,6 +92,13 @@ impl Governance {
 
     pub(crate) fn due_at(&self, activation: Height) -> Option<&Slot> {
         self.agenda.undecided().filter(|slot| slot.motion.activation == activation)
+    }
+
+    /// The keys of `keyring` that `validator` is due to report ready now.
+    pub fn keys_to_show(&self, validator: ValidatorId, keyring: &Keyring) -> Option<Keys> {
+        let (activation, newest) = (self.reporting_for()?, ProtocolVersion::newest());
+        let (_, coming) = self.owed_report(validator, keyring, newest, activation)?;
+        Some(coming.keys().clone())
     }
 
     /// The activation for which nodes report in the next block.

@@ -7,7 +7,7 @@ use keyturn_crypto::{Domain, Hash, Rule};
 /// How many proposers' clocks have a say before protocol version 5.
 pub const RECENT_CLOCKS: usize = 7;
 /// The most that time rises in one such block: twice the longest pace that genesis allows.
-const MAX_STEP_MS: u64 = 120_000;
+pub const MAX_STEP_MS: u64 = 120_000;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Clock {
@@ -25,6 +25,11 @@ impl Clock {
         self.time_ms
     }
 
+    /// What the last proposer's clock showed before protocol version 5, or else the time.
+    pub fn last_ms(&self) -> u64 {
+        self.recent_ms.last().copied().unwrap_or(self.time_ms)
+    }
+
     /// The clock after `committee`'s block at `height`, whose proposer's clock showed `clock_ms`.
     pub fn after(&self, committee: &Committee, height: Height, clock_ms: u64) -> Self {
         if committee.version.has(Rule::ProposerTime) {
@@ -34,7 +39,8 @@ impl Clock {
         }
     }
 
-    fn toward_median(&self, clock_ms: u64) -> Self {
+    /// The same before protocol version 5.
+    pub fn toward_median(&self, clock_ms: u64) -> Self {
         let kept = &self.recent_ms[self.recent_ms.len().saturating_sub(RECENT_CLOCKS - 1)..];
         let recent_ms = [kept, &[clock_ms]].concat();
         let mut sorted = recent_ms.clone();

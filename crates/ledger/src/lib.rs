@@ -42,7 +42,7 @@ pub use accounts::{
 pub use admit::{Admissibility, Admitting};
 pub use batch::{Batch, Bundle};
 pub use block::{BatchRef, Block};
-pub use clock::RECENT_CLOCKS;
+pub use clock::{Clock, MAX_STEP_MS, RECENT_CLOCKS};
 pub use deferred::Redo;
 pub use execute::Execution;
 pub use keyturn_chain::Place;

@@ -113,6 +113,10 @@ impl State {
         self.clock.time_ms()
     }
 
+    pub fn last_clock_ms(&self) -> u64 {
+        self.clock.last_ms()
+    }
+
     pub fn governance(&self) -> &Governance {
         &self.governance
     }

@@ -23,4 +23,4 @@ pub use keyturn_storage::{Log, Record, Recovered};
 pub use message::{Cargo, Consensus, Feed, Message, Outgoing, Proposal, To, Want};
 pub use ready::Ready;
 pub use replica::*;
-pub use task::{Dating, Done, Purpose, Task, Tip, Verdict};
+pub use task::{Dating, Done, Offer, Purpose, Task, Tip, Verdict};

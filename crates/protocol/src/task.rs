@@ -9,7 +9,7 @@ use keyturn_chain::{
 };
 use keyturn_consensus::NextSeat;
 use keyturn_crypto::Hash;
-use keyturn_governance::{Leaders, Succession, Summons};
+use keyturn_governance::{Colleagues, Leaders, Succession, Summons};
 use keyturn_ledger::{Batch, Bundle};
 
 use crate::{BatchRef, Block, Peer};
@@ -103,6 +103,16 @@ impl Dating {
     }
 }
 
+/// A report of readiness, with what decides whether the node may send it.
+#[derive(Debug, Clone)]
+pub struct Offer {
+    pub control: Control,
+    pub seat: NextSeat,
+    /// That of the committee for which it reports.
+    pub version: keyturn_crypto::ProtocolVersion,
+    pub colleagues: Option<Arc<Colleagues>>,
+}
+
 /// From the executor to the replica.
 #[derive(Debug, Clone)]
 pub enum Done {
@@ -135,7 +145,7 @@ pub enum Done {
     /// Sync has stored the header of the open height with this certificate, and has no body for it.
     Certified(Arc<Verified<Certificate>>),
     /// A control message that the node signed by itself, for its lane.
-    Offer(Control, NextSeat, keyturn_crypto::ProtocolVersion),
+    Offer(Offer),
     /// A candidate committee waits for this node to accept or decline.
     Summons(Arc<Summons>),
     /// This validator has sent many transfers that their senders' keys have not signed, among them
@@ -161,6 +171,8 @@ pub struct Tip {
     pub hash: Hash,
     /// The earliest time that the open block can have.
     pub earliest_ms: u64,
+    /// The clock of the block's leader.
+    pub clock_ms: u64,
     /// It holds the open height's committee.
     pub schedule: Arc<Schedule>,
     /// Who may sign for this node's validator at the open height, unless the seat is vacant.

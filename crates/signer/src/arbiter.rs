@@ -231,7 +231,7 @@ impl<L: GuardLog> Arbiter<L> {
         was_holder
     }
 
-    fn require_holder(&self, id: ConnectionId) -> Result<()> {
+    pub fn require_holder(&self, id: ConnectionId) -> Result<()> {
         ensure!(
             self.holder == Some(id),
             Reason::NoLease.because("this is not the node that is served")

@@ -63,6 +63,11 @@ impl Lease {
         &self.doubts.strange
     }
 
+    /// Has the signer note that `keys` have not.
+    pub fn vouch_for(&self, keys: Vec<Hash>) -> Result<()> {
+        self.client.ask(&Request::VouchFor(keys)).map(drop)
+    }
+
     /// Whether a signature has failed since the last call.
     pub fn take_failure(&self) -> bool {
         self.client.take_failure()

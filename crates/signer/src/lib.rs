@@ -29,6 +29,7 @@ mod restore_tests;
 mod seat_tests;
 mod server;
 mod store;
+mod strange_keys;
 mod tenure;
 #[cfg(test)]
 mod tests;

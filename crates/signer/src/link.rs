@@ -61,7 +61,7 @@ pub enum Request {
     } = 8,
     /// Makes a key, whose file gets at least this number.
     GenerateFrom(Scheme, u32) = 9,
-    /// A node of release 0.3 asks for these keys to be listed. They stay strange.
+    /// The seat is here, so the keys with these fingerprints are not at work elsewhere.
     VouchFor(Vec<Hash>) = 10,
     /// As `Import`, for a scheme whose seed has another length.
     ImportLong(Scheme, Vec<u8>) = 11,

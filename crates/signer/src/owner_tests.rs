@@ -33,7 +33,7 @@ fn a_signer_that_has_voted_neither_serves_nor_believes_another_validators_node()
 }
 
 #[test]
-fn an_imported_key_is_strange_and_one_that_the_signer_has_made_is_not() {
+fn an_imported_key_is_strange_until_the_node_that_is_served_vouches_for_it() {
     let signer = Running::new();
     let (operator, mut lease) = (signer.client(Role::Operator), signer.lease());
     let own = of_suite(&take(&mut lease).0, Suite::HYBRID);
@@ -41,8 +41,13 @@ fn an_imported_key_is_strange_and_one_that_the_signer_has_made_is_not() {
     let imported = vec![imported.secret.public().fingerprint()];
     (5..9).for_each(|height| drop(vote(&own, at(height, 0, Ballot::Skip)).unwrap()));
     operator.generate(Scheme::ED25519).unwrap();
+    assert!(signer.lease().vouch_for(imported.clone()).is_err());
     lease.renew(VOTING).unwrap();
     assert_eq!(lease.strange(), imported);
+
+    lease.vouch_for(imported).unwrap();
+    lease.renew(VOTING).unwrap();
+    assert_eq!(lease.strange(), []);
 }
 
 #[test]

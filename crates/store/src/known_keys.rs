@@ -1,7 +1,7 @@
 //! The keys that a signing record or a guard speaks for.
 //!
-//! A record has all votes by keys that were made beside it. Any other key is *strange*: it may have taken
-//! a vacant seat, and signed, on another machine.
+//! A record has all votes by keys that were made beside it, or that were there while it was known to hold
+//! the seat. Any other key is *strange*: it may have taken a vacant seat, and signed, on another machine.
 
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, fchown};
@@ -24,11 +24,15 @@ impl KnownKeys {
         Self(data.join("signing.keys"))
     }
 
-    /// Those of the `held` keys that the list lacks. One that is missing or cannot be read lacks all.
-    pub fn strange(&self, held: impl IntoIterator<Item = Hash>) -> Vec<Hash> {
+    /// A list that is missing or cannot be read has no keys.
+    pub fn read(&self) -> Vec<Hash> {
         let bytes = fs_err::read(&self.0).unwrap_or_default();
-        let known: Vec<Hash> =
-            String::from_utf8_lossy(&bytes).lines().flat_map(str::parse).collect();
+        String::from_utf8_lossy(&bytes).lines().flat_map(str::parse).collect()
+    }
+
+    /// Those of the `held` keys that the list lacks.
+    pub fn strange(&self, held: impl IntoIterator<Item = Hash>) -> Vec<Hash> {
+        let known = self.read();
         held.into_iter().filter(|key| !known.contains(key)).collect()
     }
 

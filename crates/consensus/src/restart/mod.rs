@@ -24,7 +24,7 @@ use self::tenancy::Tenancy;
 use self::vacancy::Vacancy;
 use crate::guard::{OwnVotes, Title};
 use crate::voting::OpenHeight;
-use crate::{Action, SeatIds, Standing, Start, Warrant};
+use crate::{Action, NextSeat, SeatIds, Standing, Start, Warrant};
 
 /// What a process has found out about the votes of those before it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -373,14 +373,20 @@ impl Restart {
         PastVotes { settled_from, were_lacking }
     }
 
-    /// Whether it would be held back in a stall, in a seat that it keeps with the keys of these fingerprints.
-    pub fn would_be_lost(&self, keys: &[Hash], open: &OpenHeight, own: &OwnVotes) -> bool {
-        match &self.regime {
-            Regime::Vacant(vacancy) => {
-                vacancy.provenance.are_strange(keys, open, own) == Some(true)
-            }
-            Regime::Named(_) => false,
-        }
+    /// Whether it would be held back in a stall, in its next seat with the keys of these fingerprints.
+    /// From protocol version 5 a new seat gets its id at the handover, and so is not.
+    pub fn would_be_lost(
+        &self,
+        (seat, keys): (NextSeat, &[Hash]),
+        open: &OpenHeight,
+        own: &OwnVotes,
+        is_voting: bool,
+    ) -> bool {
+        let Regime::Vacant(vacancy) = &self.regime else { return false };
+        let gets_id = seat != NextSeat::Kept && open.committee().version.has(Rule::Seats);
+        let is_needed = seat == NextSeat::NewAndNeeded && !is_voting;
+        (!gets_id && vacancy.provenance.are_strange(keys, open, own) == Some(true))
+            || (is_needed && vacancy.is_lost_in_new_seat(&self.found, own, keys))
     }
 
     pub fn inquiry(&self) -> Inquiry {

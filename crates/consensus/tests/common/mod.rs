@@ -64,9 +64,23 @@ impl Process {
 
     /// The first epoch ends, and the next committee has the key `id` in the place of this validator's.
     pub fn hand_over_to_key(&mut self, id: u32) {
+        self.hand_over_to(&[key(id)]);
+    }
+
+    /// The same with any `keys`, whose schemes become the suite.
+    pub fn hand_over_to(&mut self, keys: &[SecretKey]) {
         let (old, height) = (self.schedule.newest(), self.core.height());
         let mut roster = Roster { number: 1, first_height: height.next(), ..Roster::clone(old) };
-        roster.members[ME as usize].keys = Keys::new([key(id).public().clone()]).unwrap();
+        for (id, member) in (0..).zip(&mut roster.members) {
+            let of_scheme = |own: &SecretKey| match own.public().scheme {
+                _ if id == ME => own.clone(),
+                Scheme::ED25519 => key(id),
+                scheme => SecretKey::from_seed(scheme, &[id as u8; 32]),
+            };
+            member.keys =
+                Keys::new(keys.iter().map(|own| of_scheme(own).public().clone())).unwrap();
+        }
+        roster.suite = roster.members[ME as usize].keys.suite().unwrap();
         let (new, none) = (Committee::new(roster), Hash::default());
         let header = Header {
             height,
@@ -80,7 +94,9 @@ impl Process {
             earlier_epochs: none,
             earlier_blocks: none,
         };
-        self.schedule = Arc::new(self.schedule.starting_at(&header, &new).unwrap());
+        let mut schedule = self.schedule.starting_at(&header, &new).unwrap();
+        schedule.prepend(&header, old).unwrap();
+        self.schedule = Arc::new(schedule);
         self.core.step(Input::Open(height.next(), self.schedule.clone(), None));
     }
 

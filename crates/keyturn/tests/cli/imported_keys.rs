@@ -4,6 +4,7 @@ use std::fs;
 
 use keyturn::localnet::{Init, Localnet};
 use keyturn_node::Home;
+use keyturn_store::KnownKeys;
 
 use crate::history::{new_home, start_home, status, stop_home};
 use crate::operators::pass;
@@ -24,6 +25,8 @@ fn with_new_keys(sandbox: &Sandbox, maker: &str) -> Localnet {
     fs::write(&path, format!("validator = 3\n{}", fs::read_to_string(&path).unwrap())).unwrap();
     let node = &net.network.validators[0].api;
     sandbox.ok(&format!("key replace --home {maker} --node {node} --out keys.json"));
+    let list = KnownKeys::beside(&net.home(3).data_dir());
+    until("it has listed its own keys", || !list.read().is_empty());
     net
 }
 
@@ -43,8 +46,10 @@ fn activate(sandbox: &Sandbox, net: &Localnet, change: &str) {
 fn a_record_does_not_vouch_for_an_imported_key_that_another_machine_reported_ready() {
     let sandbox = Sandbox::new();
     let net = with_new_keys(&sandbox, NEW);
+    // As at an upgrade, it begins its list with both keys at hand.
     net.stop(&[3]).unwrap();
     import(&sandbox, NEW, OLD);
+    fs::remove_file(KnownKeys::beside(&net.home(3).data_dir()).0).unwrap();
     start_until_voting(&net);
     wait_blocks(&net, 3, 30);
     net.kill(&[3]).unwrap();
@@ -97,11 +102,63 @@ fn a_node_that_has_lost_its_keys_takes_the_seat_with_imported_ones() {
     net.kill(&[3]).unwrap();
     fs::remove_dir_all(sandbox.path("net/node3/keys")).unwrap();
     import(&sandbox, NEW, OLD);
+    // Earlier releases kept no list.
+    fs::remove_file(KnownKeys::beside(&net.home(3).data_dir()).0).unwrap();
     net.start(&[3]).unwrap();
     activate(&sandbox, &net, REPLACE);
     until("it votes", || reason(&net, 3).is_none());
     net.kill(&[2]).unwrap();
     wait_blocks(&net, 3, 5);
+}
+
+#[test]
+fn a_node_lists_a_key_that_its_validator_has_registered_though_no_report_is_due() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&version_4(quick(1)));
+    let list = KnownKeys::beside(&net.home(0).data_dir());
+    until("it has listed its own key", || !list.read().is_empty());
+    let before = fs::read(&list.0).unwrap();
+    sandbox.ok("key register --home net/node0 --scheme ml-dsa-65");
+    let registered = list.read().pop().unwrap();
+    net.down().unwrap();
+    fs::write(&list.0, before).unwrap();
+    assert!(!list.read().contains(&registered));
+    start_until_voting(&net);
+    until("it lists that too", || list.read().contains(&registered));
+}
+
+#[test]
+fn a_node_that_waits_for_a_late_key_lists_the_one_that_it_has() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&version_4(quick(4)));
+    sandbox.ok("key register --scheme ml-dsa-65 --home net/node0 net/node1 net/node2");
+    activate(&sandbox, &net, "--suite hybrid --min-ready 0.7");
+    until("it lacks a key", || reason(&net, 3).is_some_and(|why| why.contains("no registered")));
+    wait_blocks(&net, 3, 3);
+    net.stop(&[3]).unwrap();
+    let list = KnownKeys::beside(&net.home(3).data_dir());
+    fs::write(&list.0, "").unwrap();
+    net.start(&[3]).unwrap();
+    until("it lists its key", || !list.read().is_empty());
+}
+
+#[test]
+#[should_panic(expected = "it needs its operator")]
+fn known_limit_a_lone_validator_that_is_upgraded_after_its_replacement_has_locked_in_goes_on() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { epoch_blocks: Some(400), ..version_4(quick(1)) });
+    sandbox.ok("key replace --home net/node0 --out keys.json");
+    pass(&sandbox, 0..1, "--replace-keys keys.json");
+    let log = net.process(0).log;
+    until("it has locked in", || fs::read_to_string(&log).unwrap().contains("locked in"));
+    let activation = height(&net, 0).next_multiple_of(400);
+    net.down().unwrap();
+    // Earlier releases kept no list.
+    fs::remove_file(KnownKeys::beside(&net.home(0).data_dir()).0).unwrap();
+    start_until_voting(&net);
+    let is_held_back = || reason(&net, 0).is_some_and(|why| why.starts_with("held back"));
+    until("the handover is over", || is_held_back() || height(&net, 0) > activation);
+    assert!(!is_held_back(), "it needs its operator");
 }
 
 /// Whether a lone validator is held back once the keys that `key replace` made in its home take effect.
@@ -125,9 +182,9 @@ fn replacement_needs_a_resume(version: keyturn_crypto::ProtocolVersion) -> bool 
 }
 
 #[test]
-fn a_lone_validator_replaces_its_keys_and_only_before_version_5_needs_one_resume() {
+fn a_lone_validator_replaces_its_keys_with_no_resume() {
     use keyturn_crypto::ProtocolVersion as Version;
-    assert_eq!([Version::V4, Version::V5].map(replacement_needs_a_resume), [true, false]);
+    assert_eq!([Version::V4, Version::V5].map(replacement_needs_a_resume), [false, false]);
 }
 
 #[test]

@@ -328,3 +328,38 @@ fn a_needed_new_seat_that_reaches_only_one_validator_postpones_the_change_until_
     activation(&sandbox, &net, &id);
     wait_blocks(&net, 0, 5);
 }
+
+#[test]
+fn before_version_5_a_copied_home_that_the_next_committee_needs_postpones_the_change() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&crate::support::version_4(quick(3)));
+    sandbox.ok("key replace --home net/node2 --out request.json");
+    copy(&sandbox, "net/node2/keys/ed25519.1.key", "spare/keys/ed25519.1.key");
+    fs::remove_file(sandbox.path("net/node2/keys/ed25519.1.key")).unwrap();
+    let _spare = start_spare(&sandbox, &net);
+    pass(&sandbox, 0..3, "--replace-keys request.json");
+    let log = || fs::read_to_string(sandbox.path("spare.log")).unwrap();
+    until("it says why", || log().contains("does not report ready"));
+    postponed(&sandbox, &net, 2);
+    wait_blocks(&net, 0, 2 * net.genesis().unwrap().epoch_blocks);
+}
+
+#[test]
+fn before_version_5_a_needed_new_seat_that_reaches_only_one_validator_postpones_the_change() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&crate::support::version_4(quick(3)));
+    net.home(2).write_config(&Config { discover: false, ..net.home(2).config().unwrap() }).unwrap();
+    let _spare = start_spare(&sandbox, &net);
+    sandbox.ok(&format!("key replace --home spare --out request.json --node {}", api(&net, 0)));
+    let id = pass(&sandbox, 0..3, "--replace-keys request.json");
+    postponed(&sandbox, &net, 2);
+    let log = || fs::read_to_string(sandbox.path("spare.log")).unwrap();
+    until("it says why", || log().contains("add their addresses to `peers` lacking=[1]"));
+    wait_blocks(&net, 0, 2 * net.genesis().unwrap().epoch_blocks);
+
+    let spare = Home::new(sandbox.path("spare"));
+    let peers = net.home(2).config().unwrap().peers;
+    spare.write_config(&Config { peers, ..spare.config().unwrap() }).unwrap();
+    activation(&sandbox, &net, &id);
+    wait_blocks(&net, 0, 5);
+}

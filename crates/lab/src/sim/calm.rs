@@ -169,6 +169,28 @@ impl Simulation {
             if needs_liars || is_slow {
                 self.find_lost_keys(machine);
             }
+            if is_slow {
+                self.join_anew(machine);
+            }
+        }
+    }
+
+    /// Before protocol version 5, a change waits for good for an applicant that it needs and that has lost its record, so its
+    /// operator runs `join` again. Its keys have never signed, and stand in for the new ones here.
+    fn join_anew(&mut self, machine: usize) {
+        let (host, view) = (&self.machines[machine], self.governance());
+        let applies =
+            view.validator(host.validator).is_some_and(|it| it.weight.0 == 0 && !it.ready);
+        let mut others = (self.honest() & self.voters()).map(|it| self.machines[it].validator);
+        let others_are_ready = others.all(|id| view.validator(id).is_none_or(|it| it.ready));
+        let is_postponed = view.pending.is_some_and(|it| it.postponements >= 2);
+        let is_needed =
+            self.judge.state.governance().colleagues(host.validator).is_some() && others_are_ready;
+        let was_harmed = host.damaged_at.is_some() && host.disk.log.is_lost();
+        if applies && is_postponed && is_needed && was_harmed && host.is_honest() {
+            trace!(self, Story, "m{machine} joins anew");
+            self.kill(machine);
+            self.machines[machine].disk.log = super::MemoryLog::unused();
         }
     }
 

@@ -147,8 +147,7 @@ fn known_limit_before_version_5_keys_that_are_lost_after_the_lock_in_do_not_halt
 }
 
 #[test]
-#[should_panic(expected = "the chain waits for the newcomer's links")]
-fn known_limit_before_version_5_a_needed_newcomer_with_one_link_does_not_halt_the_chain() {
+fn before_version_5_a_needed_newcomer_with_one_link_does_not_halt_the_chain() {
     let setup = Setup { version: ProtocolVersion::V4, weights: vec![10; 4], ..Setup::new(4) };
     let mut network = running_with(1, setup);
     let newcomer = network.add_validators(&[10], ACTIVATION);

@@ -170,6 +170,11 @@ impl RemoteKeys {
         self.lease.strange().to_vec()
     }
 
+    /// Not while the signer has yet to hear that its guard is in doubt.
+    pub fn vouch_for(&self, keys: Vec<Hash>) -> Result<()> {
+        if self.trouble.is_some() { Ok(()) } else { self.lease.vouch_for(keys) }
+    }
+
     fn inherit_addresses(&self) {
         let own = self.home.learned_addresses();
         let mut merged = own.clone();

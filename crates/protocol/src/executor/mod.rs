@@ -347,8 +347,17 @@ impl Executor {
             let (leaders, succession) = (state.leaders(), state.governance().succession());
             let earliest_ms = state.committee().earliest_time_ms(height.next(), state.time_ms());
             let occupant = self.settings.validator.and_then(|id| state.governance().occupant(id));
-            let tip =
-                Tip { height, hash, earliest_ms, schedule, occupant, leaders, succession, rekeyed };
+            let tip = Tip {
+                height,
+                hash,
+                earliest_ms,
+                clock_ms: state.last_clock_ms(),
+                schedule,
+                occupant,
+                leaders,
+                succession,
+                rekeyed,
+            };
             out(Output::Done(Done::Advanced(Arc::new(tip))));
             tracing::trace!(height = height.0, "advanced");
             let max_block_bytes = state.governance().block_settings().max_block_bytes;
@@ -384,8 +393,14 @@ impl Executor {
         self.warned = unknown;
         let report = |id| self.reporter.report(governance, id, keyring, *newest_version);
         if let Some((id, control)) = validator.zip(validator.and_then(report)) {
-            let seat = if governance.seats_anew(id) { NextSeat::New } else { NextSeat::Kept };
-            out(Output::Done(Done::Offer(control, seat, governance.coming_version())));
+            let colleagues = governance.colleagues(id).map(Arc::new);
+            let seat = match governance.seats_anew(id) {
+                true if colleagues.is_some() => NextSeat::NewAndNeeded,
+                true => NextSeat::New,
+                false => NextSeat::Kept,
+            };
+            let version = governance.coming_version();
+            out(Output::Done(Done::Offer(crate::Offer { control, seat, version, colleagues })));
         }
         if let Some(summons) =
             validator.and_then(|id| governance.summons(id, keyring, *newest_version))

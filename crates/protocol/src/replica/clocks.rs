@@ -136,9 +136,10 @@ impl Clocks {
         self.hears_quorum
     }
 
-    /// Whether this is a validator that has heard no quorum's clocks.
-    pub fn hears_few(&self) -> bool {
-        !self.hears_quorum && self.me.is_some()
+    /// The clock by which payments wait. A validator that has heard no quorum's goes by its own.
+    pub fn trusted_ms(&self, now: Duration) -> Option<u64> {
+        let hears_few = !self.hears_quorum && self.me.is_some();
+        self.common_ms(now).or(hears_few.then(|| self.own_ms(now)))
     }
 }
 

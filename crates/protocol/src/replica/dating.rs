@@ -5,10 +5,10 @@ use std::time::Duration;
 use keyturn_chain::{Committee, Round};
 use keyturn_crypto::Rule;
 use keyturn_governance::Leaders;
-use keyturn_ledger::RECENT_CLOCKS;
 
 use super::clocks::Clocks;
-use super::tuning::{CLOCK_SLACK, LEAST_TIME_LAG, MAX_TIME_LAG, ms};
+use super::time_lag::TimeLag;
+use super::tuning::{CLOCK_SLACK, ms};
 use crate::{Block, Dating};
 
 /// All of a block that a voter holds against the clocks.
@@ -43,6 +43,7 @@ pub enum Date {
 /// What a node knows of the open block's time.
 pub struct Calendar<'a> {
     pub clocks: &'a Clocks,
+    pub lag: &'a TimeLag,
     pub now: Duration,
     pub committee: &'a Committee,
     pub block_time: Duration,
@@ -93,9 +94,13 @@ impl Calendar<'_> {
     /// Whether payments wait, since the block would date them too early. Before protocol version 5 the
     /// time rises only by a step a block, so that follows a halt.
     pub fn holds_payments(&self) -> bool {
-        let own = self.clocks.hears_few().then(|| self.clocks.own_ms(self.now));
-        let now_ms = self.clocks.common_ms(self.now).or(own);
+        let now_ms = self.clocks.trusted_ms(self.now);
         !self.is_proposers() && now_ms.is_some_and(|now_ms| self.lags(self.earliest_ms, now_ms))
+    }
+
+    /// Whether the block only makes up for a halt, and so does not wait for its turn.
+    pub fn is_hurried(&self) -> bool {
+        self.holds_payments() && self.lag.may_hurry()
     }
 
     fn is_proposers(&self) -> bool {
@@ -103,8 +108,7 @@ impl Calendar<'_> {
     }
 
     fn lags(&self, time_ms: u64, now_ms: u64) -> bool {
-        let lags = LEAST_TIME_LAG + self.block_time * RECENT_CLOCKS as u32..MAX_TIME_LAG;
-        lags.contains(&ms(now_ms.saturating_sub(time_ms)))
+        self.lag.holds_payments(time_ms, now_ms, self.block_time)
     }
 
     /// A block before protocol version 5 needs a right clock, and no payments that have to wait.

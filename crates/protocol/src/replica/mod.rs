@@ -29,6 +29,7 @@ mod returning;
 mod rounds;
 mod suspects;
 mod ticks;
+mod time_lag;
 mod tuning;
 mod vote_batcher;
 
@@ -40,7 +41,7 @@ use std::time::Duration;
 pub use attendance::Attendance;
 pub use check::{Check, Checked};
 pub use interface::{Event, Input, Settings, Status};
-use keyturn_chain::control::{BlockSettings, Control, Request, Word};
+use keyturn_chain::control::{BlockSettings, Word};
 use keyturn_chain::{Committee, Genesis, Height, ValidatorId};
 pub use keyturn_consensus::{Answer, Guarding, Inquiry, Report, SeatIds, Standing};
 use keyturn_consensus::{Core, Input as CoreInput, Start, VoteSet};
@@ -68,6 +69,7 @@ use self::returning::Returning;
 use self::rounds::Rounds;
 use self::suspects::Suspects;
 use self::ticks::Ticks;
+use self::time_lag::TimeLag;
 use self::tuning::{
     BACKLOG_BLOCK_TIMES, BACKLOG_MEMORY_BLOCKS, FAR_BEHIND_BLOCKS, NEAR_BLOCKS, relay_silence,
     stall_after, swamped_after,
@@ -86,6 +88,7 @@ struct Context {
     core: Core,
     pacemaker: Pacemaker,
     clocks: Clocks,
+    time_lag: TimeLag,
     peers: Peers,
     sources: Sources,
     subscribers: Subscribers,
@@ -107,6 +110,12 @@ struct Context {
 }
 
 impl Context {
+    fn watch_for_lost_time(&mut self) {
+        if self.fx.now >= self.peers.opened + stall_after(self.pacemaker.block) {
+            self.time_lag.note_stall();
+        }
+    }
+
     /// Peers take a node for a validator if it holds its registered keys, be they a whole suite or not.
     fn lane(&self) -> Option<ValidatorId> {
         self.me.filter(|_| self.core.holds_registered_keys())
@@ -244,6 +253,7 @@ impl Replica {
             core,
             pacemaker: Pacemaker::new(block),
             clocks: Clocks::default(),
+            time_lag: TimeLag::default(),
             peers: Peers::default(),
             sources: Sources::default(),
             subscribers: Subscribers::default(),
@@ -301,6 +311,10 @@ impl Replica {
                     self.cx.sources.on_unlinked(id, &mut self.cx.fx);
                     self.cx.clocks.forget(id);
                     self.roll_call.review(id, self.open_height(), &self.cx);
+                    // A machine that was suspended has lost its links, but no monotonic time.
+                    if self.cx.peers.validators().next().is_none() {
+                        self.cx.time_lag.note_stall();
+                    }
                 }
                 self.cx.fx.task(Task::PeerGone(peer));
             }
@@ -493,6 +507,7 @@ impl Replica {
             return cx.peers.tell_executor(open, Duration::ZERO, &mut cx.fx);
         };
         let lane = cx.lane();
+        cx.watch_for_lost_time();
         cx.clocks.act(lane, &rounds.vote_set.committee, &mut cx.fx);
         self.ticks.act(rounds, cx);
         rounds.act(cx);
@@ -602,28 +617,7 @@ impl Replica {
             (Done::Forgeries(peer, _) | Done::ControlFlood(peer), _) if Some(peer) == cx.me => {}
             (Done::Forgeries(peer, senders), _) => self.suspects.add(peer, senders),
             (Done::ControlFlood(peer), _) => cx.convict(peer),
-            (Done::Offer(Control { request: Request::Ready(_), .. }, _, version), _)
-                if version.has(keyturn_crypto::Rule::Seats) && cx.core.seat_id().is_none() =>
-            {
-                tracing::warn!(
-                    "this node does not report ready, since protocol version {version} needs a \
-                     newer signer"
-                );
-            }
-            (Done::Offer(Control { request: Request::Ready(report), .. }, seat, _), _)
-                if !cx.core.can_pledge(seat, &report.keys) =>
-            {
-                let (standing, record_lost) = (cx.core.standing(), cx.core.is_record_lost());
-                tracing::warn!(
-                    ?standing,
-                    record_lost,
-                    keys = ?Vec::from_iter(report.keys.iter().map(ToString::to_string)),
-                    "this node does not report ready, since it could not vote at the activation. \
-                     If it votes now, its signing.keys lacks a new key: add that only if it has \
-                     been on no other machine"
-                );
-            }
-            (Done::Offer(control, ..), _) => self.offer_own(control),
+            (Done::Offer(offer), _) => self.report_ready(offer),
             (Done::Summons(summons), _) => self.answer_candidate(&summons),
             (Done::Drafted { height, round, batches }, Some(rounds))
                 if height == rounds.vote_set.height =>

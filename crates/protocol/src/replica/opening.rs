@@ -11,6 +11,7 @@ use super::check::Unchecked;
 use super::outflow::{Fate, Progress};
 use super::repair::Repair;
 use super::rounds::Rounds;
+use super::time_lag::Step;
 use super::tuning::{
     BATCH_MARGIN, FALLING_BEHIND, REMIND_BLOCKS, overdue_after, relay_wait, sync_delay,
 };
@@ -32,7 +33,10 @@ impl Replica {
         let closed = self.rounds.take().filter(|_| blocks == 1);
         let committed = closed.as_ref().and_then(|closed| closed.blocks.get(&tip.hash));
         let expired = cx.batch_store.advance(open, committed.map(Arc::as_ref));
+        cx.watch_for_lost_time();
         let took = cx.fx.now.saturating_sub(std::mem::replace(&mut cx.peers.opened, cx.fx.now));
+        let from_ms = closed.as_ref().map(|closed| closed.calendar(cx).earliest_ms);
+        let step = from_ms.map(|from_ms| Step { from_ms, clock_ms: tip.clock_ms, took });
         cx.pre_verifying.advance(&cx.batch_store);
         if open.0 % REMIND_BLOCKS < blocks {
             cx.peers.remind_executor(open, &mut cx.fx);
@@ -74,6 +78,12 @@ impl Replica {
         let voter = cx.me.filter(|_| cx.core.is_voting());
         let places = cx.columns.places_of_a_relay(cx.has_heavy_blocks());
         cx.sources.advance((open, cx.columns), voter, (&Vec::from_iter(near), places), &mut cx.fx);
+        // An old block tells how far this node is behind, and not how far the chain's time is.
+        if let Some(step) = step.filter(|_| self.has_caught_up() && self.claimed_height() < open)
+            && let Some(wall_ms) = self.cx.clocks.trusted_ms(self.cx.fx.now)
+        {
+            self.cx.time_lag.note_block(step, wall_ms, self.cx.pacemaker.block);
+        }
         self.roll_call.outdate();
         self.repair = Repair::default();
         self.restore_record();

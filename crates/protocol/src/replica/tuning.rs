@@ -165,6 +165,8 @@ pub const LEAST_TIME_LAG: Duration = ms(45_000);
 /// A longer lag comes from clocks in the wrong year, and no halt. To make it up would stop payments
 /// for many days, and if it is the founders' clocks that were wrong, no operator could end that.
 pub const MAX_TIME_LAG: Duration = Duration::from_secs(5 * 365 * 86_400);
+/// Slow blocks count as the chain's pace, and no longer as halts, once this many had no quick run.
+pub const PACED_BLOCKS: usize = 12;
 
 // Leading
 

@@ -147,7 +147,7 @@ fn a_validator_reports_ready_once_it_holds_the_key_and_again_if_that_is_lost() {
             network.node.perform(task.clone());
             node.perform(task)
         };
-        let is_report = |done: &Done| matches!(done, Done::Offer(control, ..) if matches!(control.request, Request::Ready(_)));
+        let is_report = |done: &Done| matches!(done, Done::Offer(it) if matches!(it.control.request, Request::Ready(_)));
         (0..blocks).flat_map(commit).filter(is_report).count()
     };
 

@@ -27,6 +27,7 @@ use crate::link::{self, Addresses, Doubts, KEPT_PADDING, Link, Listed, Reply, Re
 use crate::mirror::Mirrored;
 use crate::refusal::Reason;
 use crate::store::store_of_signer;
+use crate::strange_keys::StrangeKeys;
 use crate::token::Token;
 use crate::{Coverage, Credential, Erased, KeyStore, Role, TokenSettings, policy};
 
@@ -44,8 +45,7 @@ pub struct Server {
     /// The fingerprints of those of `keys` that the next start would not have.
     lost: RwLock<Vec<Hash>>,
     faults: Mutex<Faults>,
-    /// Those that were not made here. A renewal of the lease must not wait for the disk.
-    strange: RwLock<Vec<Hash>>,
+    strange: StrangeKeys,
     /// Locked while anything is signed for a node, so that no two are ever served at once.
     arbiter: Mutex<Arbiter<Mirrored>>,
     /// What the last node that was served has left for the next.
@@ -98,7 +98,7 @@ impl Server {
         let arbiter = Arbiter::new(Duration::ZERO, Guard::open(dir)?, last_served(dir)?);
         fingerprints.write(dir)?;
         Ok(Self {
-            strange: strange_among(&keys, dir).into(),
+            strange: StrangeKeys::open(dir),
             dir: dir.to_owned(),
             credentials,
             keys: keys.into(),
@@ -219,13 +219,19 @@ impl Server {
             Request::SignShown { keys, message, grounds } => {
                 self.sign(id, role, &keys, (&message, &grounds))
             }
-            Request::VouchFor(_) => Ok(Reply::Noted),
+            Request::VouchFor(keys) => {
+                self.arbiter.lock().require_holder(id)?;
+                let mut strange = self.doubts().strange;
+                strange.retain(|key| keys.contains(key));
+                self.strange.on_vouched(strange)?;
+                Ok(Reply::Noted)
+            }
             Request::GenerateFrom(scheme, least) => {
                 scheme.entry().context("this signer's build does not know the scheme")?;
                 self.change_keys(role, |store| {
                     let (is_first, key) =
                         (store.list()?.is_empty(), store.generate_from(scheme, least)?);
-                    KnownKeys::beside(&self.dir).add(&[key.secret.public().fingerprint()])?;
+                    self.strange.on_made(key.secret.public().fingerprint())?;
                     self.arbiter.lock().on_new_key(key.secret.public(), is_first)?;
                     Ok(Reply::Added(listed(&key)))
                 })
@@ -320,7 +326,8 @@ impl Server {
     }
 
     fn doubts(&self) -> Doubts {
-        Doubts { lost: self.lost_keys(), strange: self.strange.read().clone() }
+        let keys = self.keys.read().clone();
+        Doubts { lost: self.lost_keys(), strange: self.strange.among(&keys) }
     }
 
     /// A node is shown only the keys that sign, so that it knows when it cannot vote.
@@ -343,13 +350,9 @@ impl Server {
         let stored = store.list().context(
             "cannot read its keys. Move a damaged file away; after a new passphrase, restart it",
         )?;
-        let mut keys = self.keys.read().clone();
+        let mut keys = self.keys.write();
         keys.retain(|key| stored.iter().all(|it| it.secret.public() != key.secret.public()));
         keys.extend(stored.iter().cloned());
-        // First, so that no node is shown a strange key as a known one.
-        let strange = strange_among(&keys, &self.dir);
-        *self.strange.write() = strange;
-        *self.keys.write() = keys;
         Ok(stored)
     }
 
@@ -377,10 +380,6 @@ impl Server {
         Fingerprints::of(&self.dir, &keys)?.write(&self.dir)?;
         Ok(reply)
     }
-}
-
-fn strange_among(keys: &[KeyFile], dir: &Path) -> Vec<Hash> {
-    KnownKeys::beside(dir).strange(keys.iter().map(|key| key.secret.public().fingerprint()))
 }
 
 fn listed(key: &KeyFile) -> Listed {

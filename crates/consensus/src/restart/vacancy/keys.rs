@@ -19,10 +19,8 @@ impl Provenance {
     /// The process is to sign with `keys`. Returns whether those may have signed on another machine.
     /// It says so once, since the record is then marked as lost.
     pub fn seat(&mut self, keys: &[Hash], open: &OpenHeight, own: &OwnVotes) -> bool {
-        // Every vote takes all of the member's keys, so one fresh key is enough.
-        let are_older = !self.fresh.is_empty() && !keys.iter().any(|key| self.fresh.contains(key));
         let are_strange = self.are_strange(keys, open, own);
-        let are_foreign = are_older || are_strange == Some(true);
+        let are_foreign = self.are_older(keys) || are_strange == Some(true);
         if are_foreign {
             self.fresh.clear();
         }
@@ -30,6 +28,24 @@ impl Provenance {
             self.strange.retain(|key| !keys.contains(key));
         }
         are_foreign
+    }
+
+    /// Every vote takes all of the member's `keys`, so one fresh key is enough.
+    pub fn are_older(&self, keys: &[Hash]) -> bool {
+        !self.fresh.is_empty() && !keys.iter().any(|key| self.fresh.contains(key))
+    }
+
+    /// Whether the open height is the first at which `keys` sign, and they only add to those with which
+    /// this record voted at the height before. No other machine can have got the seat in between.
+    pub fn only_add_to_its_own(&self, keys: &[Hash], open: &OpenHeight, own: &OwnVotes) -> bool {
+        let last = own.newest();
+        let vote = own.at(last).next().filter(|_| open.height == last.next());
+        vote.and_then(|it| open.schedule.committee_at(last).member(it.signer)).is_some_and(|seat| {
+            let before = Vec::from_iter(seat.keys.iter().map(|key| key.fingerprint()));
+            before.len() < keys.len()
+                && before.iter().all(|key| keys.contains(key))
+                && self.are_strange(&before, open, own) == Some(false)
+        })
     }
 
     /// Whether a strange one of `keys` has not signed the record's last vote. `None` with no such vote,

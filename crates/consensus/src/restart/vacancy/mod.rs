@@ -62,15 +62,18 @@ pub struct Vacancy {
     key_is_silent: bool,
     /// The lowest height from which its record is known to lack none of this validator's votes.
     knows_from: Option<Height>,
+    /// Whether its record was lost at the start, as that of a home's copy is.
+    began_lost: bool,
 }
 
 impl Vacancy {
-    pub fn new(Start { guarding, fresh_keys, .. }: &Start) -> Self {
+    pub fn new(Start { guarding, fresh_keys, record_lost, .. }: &Start) -> Self {
         Self {
             resumption: Resumption::None,
             rival: Rival::None,
             custody: if *guarding == Guarding::None { Custody::Files } else { Custody::Signer },
             provenance: Provenance { fresh: fresh_keys.clone(), strange: Vec::new() },
+            began_lost: *record_lost,
             key_is_silent: false,
             knows_from: match *guarding {
                 Guarding::Whole => Some(Height::GENESIS),
@@ -149,24 +152,49 @@ impl Vacancy {
         }
         let seat = found.member(open).filter(|_| found.is_seated());
         let keys = seat.map(|it| Vec::from_iter(it.keys.iter().map(PublicKey::fingerprint)));
+        // Such keys are judged at the next height, unless they have signed here by then.
+        let is_put_off = |keys: &Vec<Hash>| {
+            self.custody == Custody::Files && self.provenance.only_add_to_its_own(keys, open, own)
+        };
+        let keys = keys.filter(|keys| !is_put_off(keys));
         let are_foreign = keys.is_some_and(|keys| self.provenance.seat(&keys, open, own));
+        let is_on_its_operators_word = own.is_lost()
+            && matches!(self.resumption, Resumption::Resumed { by_operator: Some(_), .. });
         if are_foreign {
             // Its ids stay, since no other machine has signed under those.
             found.has_foreign_keys = true;
             own.mark_lost(true, actions);
             self.on_doubt();
         }
+        // The votes that its record lacks were by the old keys. A copy of a home keeps its mark.
+        if has_new_keys
+            && found.is_seated()
+            && !self.keeps_mark(found)
+            && found.survey.fresh_from <= Some(open.height)
+        {
+            own.mark_lost(false, actions);
+        }
         let is_same = before.is_none() || before == found.seating;
         let is_outage = self.custody == Custody::Served
             && ![before, found.seating].contains(&Some(Seating::Unseated));
         // What a thief or a copy signed with the old keys is over.
         let is_rid_of_rival = has_new_keys && found.is_seated() && self.rival != Rival::None;
-        if are_foreign || is_rid_of_rival || !(is_same || is_outage) {
+        if (are_foreign && !is_on_its_operators_word) || is_rid_of_rival || !(is_same || is_outage)
+        {
             self.start_anew(&mut found.survey);
         }
         if self.custody == Custody::Signer && found.is_seated() {
             self.custody = Custody::Served;
         }
+    }
+
+    fn keeps_mark(&self, found: &Findings) -> bool {
+        self.began_lost || found.has_foreign_keys || found.survey.fresh_from.is_none()
+    }
+
+    /// Whether its record would be lost when a committee seats the keys with these fingerprints.
+    pub fn is_lost_in_new_seat(&self, found: &Findings, own: &OwnVotes, keys: &[Hash]) -> bool {
+        (own.is_lost() && self.keeps_mark(found)) || self.provenance.are_older(keys)
     }
 
     /// Forgets all that answers have shown, as a restart does.

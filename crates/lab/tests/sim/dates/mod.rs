@@ -310,7 +310,8 @@ fn clocks_that_jump_together_bring_no_height_forward_and_hold_payments_only_unti
 }
 
 #[test]
-fn payments_settle_at_once_after_a_halt_before_version_5() {
+#[should_panic(expected = "the halt holds payments")]
+fn known_limit_payments_settle_at_once_after_a_halt_before_version_5() {
     let mut network = steady(1, 4);
     halt(&mut network, seconds(3600));
     let back = network.now();

@@ -1,5 +1,7 @@
 //! The thread that notices what the operator does: signals, edited files, a request to resume.
 
+mod vouching;
+
 use std::io::{ErrorKind, Read};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
@@ -11,14 +13,16 @@ use anyhow::Result;
 use keyturn_chain::ValidatorId;
 use keyturn_crypto::{Hash, Keyring};
 use keyturn_files::KeyFiles;
-use keyturn_protocol::{Input, Standing, wiring};
+use keyturn_protocol::executor::Shared;
+use keyturn_protocol::{Input, Standing, Status, wiring};
 use keyturn_signer::{Credential, Guarding, Lease, Restart};
 use keyturn_storage::{Log, Recovered};
-use keyturn_store::{KnownKeys, SigningRecord};
+use keyturn_store::SigningRecord;
 use parking_lot::RwLock;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use super::inbox::Command;
+use self::vouching::Vouching;
+use super::inbox::{Command, Inbox};
 use super::post::Post;
 use super::reload::Reload;
 use super::remote_keys::{LeaseTerm, RemoteKeys, restart};
@@ -33,7 +37,7 @@ pub struct Watch {
     signals: UnixStream,
     is_stopping: Arc<AtomicBool>,
     files: KeyFiles,
-    known: KnownKeys,
+    vouching: Vouching,
     /// Takes the place of the files, if the home names a signer.
     remote: Option<RemoteKeys>,
     /// The inode of the signing record that this process writes to.
@@ -62,7 +66,7 @@ impl Watch {
             signals,
             is_stopping,
             files: KeyFiles::new(home.keys()?),
-            known: KnownKeys::beside(&home.data_dir()),
+            vouching: Vouching::new(&home.data_dir()),
             remote: None,
             record: None,
             usable: Arc::default(),
@@ -141,14 +145,37 @@ impl Watch {
     pub fn strange_keys(&self) -> Vec<Hash> {
         match &self.remote {
             Some(remote) => remote.strange(),
-            None => self.known.strange(fingerprints(&self.keyring())),
+            None => self.vouching.list.strange(fingerprints(&self.keyring())),
+        }
+    }
+
+    /// Lists those of the `strange` keys that are found to be at work nowhere else.
+    fn vouch(
+        &mut self,
+        strange: &[Hash],
+        (validator, status, ledger): (ValidatorId, &Status, &Shared),
+        inbox: &Inbox,
+    ) -> Result<()> {
+        // This thread renews the lease, so it waits for no block.
+        let Some(applied) = ledger.try_read() else { return Ok(()) };
+        let Some(governance) = applied.as_ref().map(|it| it.state.governance()) else {
+            return Ok(());
+        };
+        let node = (validator, &status.standing, &self.keyring());
+        let claimed = vouching::claimed(strange, node, governance);
+        let height = governance.height().min(status.open_height.back(1));
+        drop(applied);
+        let Some(keys) = self.vouching.look(&claimed, height, inbox) else { return Ok(()) };
+        match &self.remote {
+            Some(remote) => remote.vouch_for(keys),
+            None => Ok(self.vouching.list.add(&keys)?),
         }
     }
 
     fn log_strange(&self, keys: &[Hash]) {
         let list = match self.remote {
             Some(_) => "its signer's signing.keys".to_owned(),
-            None => self.known.0.display().to_string(),
+            None => self.vouching.list.0.display().to_string(),
         };
         for key in keys {
             tracing::warn!("{list} lacks the key {key}, so that may have signed elsewhere");
@@ -180,7 +207,7 @@ impl Watch {
     }
 
     pub fn run(mut self, mut reload: Reload, node: &Handle, post: &Post) -> Result<()> {
-        let Handle { store, view, archive, inbox, .. } = node;
+        let Handle { store, view, ledger, archive, inbox, .. } = node;
         let (mut last_error, mut last_pledged) = (None, fingerprints(&self.keyring()));
         let (mut was_held_back, mut strange) = (false, self.strange_keys());
         loop {
@@ -219,6 +246,11 @@ impl Watch {
                     tracing::warn!(error, "ignoring a key file");
                     last_error = error;
                 }
+            }
+            if let Some(validator) = reload.in_force().validator
+                && let Err(error) = self.vouch(&strange, (validator, &status, ledger), inbox)
+            {
+                tracing::warn!(%error, "cannot list the keys");
             }
             let is_held_back = status.standing == Standing::HeldBack;
             if !std::mem::replace(&mut was_held_back, is_held_back) && is_held_back {

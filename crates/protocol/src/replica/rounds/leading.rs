@@ -18,10 +18,11 @@ impl Rounds {
     pub(super) fn propose(&mut self, cx: &mut Context) {
         let (height, round) = (self.vote_set.height, self.round);
         let leader = self.leader(round);
+        let is_early = self.calendar(cx).is_hurried() && !self.expects_commit;
         if Some(leader) != cx.me
             || self.building == Some(round)
             || !cx.core.may_propose()
-            || !(cx.fx.reached(self.starts) || self.awaits_commit_in_vain(cx))
+            || !(is_early || cx.fx.reached(self.starts) || self.awaits_commit_in_vain(cx))
         {
             return;
         }
@@ -31,7 +32,7 @@ impl Rounds {
             self.sign_proposal(block, prepared, cx);
         } else if !cx.core.is_decided()
             && held.skips_between(None, round)
-            && has_waited_for_lanes(cx)
+            && (is_early || has_waited_for_lanes(cx))
         {
             let careful = round > Round(0) && self.entered > cx.pacemaker.due + 2 * LANE_PATIENCE;
             let mut candidates = cx.batch_store.choose(
