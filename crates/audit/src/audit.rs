@@ -25,7 +25,15 @@ pub struct Options {
     pub depth: Depth,
     /// A block that the history must include.
     pub checkpoint: Option<Checkpoint>,
+    /// Another, which is not above that one.
+    pub earlier_checkpoint: Option<Checkpoint>,
     pub range: Option<Stretch>,
+}
+
+impl Options {
+    pub(crate) fn checkpoints(self) -> impl Iterator<Item = Checkpoint> {
+        self.checkpoint.into_iter().chain(self.earlier_checkpoint)
+    }
 }
 
 /// Checks all that `source` holds against `genesis`. `progress` is called every few seconds.
@@ -116,7 +124,8 @@ struct BadHandover {
 impl Audit<'_> {
     fn report(self, failure: Option<Failure>) -> Report {
         let Self { genesis, source, from, head, start_times, .. } = self;
-        let (Options { depth, checkpoint, range }, blocks) = (self.options, head.height);
+        let (Options { depth, checkpoint, earlier_checkpoint, range }, blocks) =
+            (self.options, head.height);
         let certificates_up_to = |height: Height| {
             let has_each = depth.includes(Depth::Certificates) || height == Height::GENESIS;
             if has_each { height.0 } else { genesis.epochs().of(height) + 1 }
@@ -163,6 +172,7 @@ impl Audit<'_> {
             assets: replay.map(Replay::assets),
             holdings: replay.map(Replay::holdings),
             range: range.map(|_| seam),
+            earlier_checkpoint,
             failure,
             ..Report::empty(genesis, depth, checkpoint)
         };
@@ -324,12 +334,13 @@ impl Audit<'_> {
         }
         self.parent_hash = epoch.header(from.back(1)).map(Header::hash).or(self.parent_hash);
         self.start_times.extend(epoch.header(from).map(|first| (from, first.time_ms)));
-        if let Some(Checkpoint { height, hash }) = self.options.checkpoint
-            && let Some(found) = epoch.header(height).map(Header::hash).filter(|&it| it != hash)
-        {
-            // A forger's history may part from the true one anywhere below, so none of it stands.
-            let cause = format!("block {height} has the hash {found}, not that of the checkpoint");
-            return Err(Fault::bad(cause).at(FIRST));
+        for Checkpoint { height, hash } in self.options.checkpoints() {
+            if let Some(found) = epoch.header(height).map(Header::hash).filter(|&it| it != hash) {
+                // A forger's history may part from the true one anywhere below, so none of it stands.
+                let cause =
+                    format!("block {height} has the hash {found}, not that of the checkpoint");
+                return Err(Fault::bad(cause).at(FIRST));
+            }
         }
         if self.options.depth.includes(Depth::Transfers)
             && let Some(base) = epoch.header(self.base)

@@ -37,7 +37,7 @@ impl Epoch {
         let epochs = schedule.epochs();
         let ends =
             options.range.into_iter().flat_map(|it| [Some(it.from.back(1)), Some(it.from), it.to]);
-        let mut named = ends.chain([options.checkpoint.map(|it| it.height)]).flatten();
+        let mut named = ends.flatten().chain(options.checkpoints().map(|it| it.height));
         let mut headers = Vec::new();
         if named.any(|height| epochs.of(height) == epoch) || options.depth != Depth::Seals {
             unchecked.expand(epochs, run.last().committee, |header, _| headers.push(header));

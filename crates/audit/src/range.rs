@@ -89,6 +89,12 @@ pub fn join(genesis: &Genesis, mut reports: Vec<Report>, last: Height) -> Result
     reports.sort_by_key(|report| (report.range.as_ref().map(|seam| seam.from), report.blocks));
     let mut whole = Report::empty(genesis, first.depth, first.checkpoint);
     (whole.tool_version, whole.unchecked) = (first.tool_version, first.unchecked);
+    // Only the range that has that block can have checked it.
+    let checked = |report: &Report| {
+        let heights = report.range.as_ref()?.from..=report.blocks;
+        report.earlier_checkpoint.filter(|it| !report.ok || heights.contains(&it.height))
+    };
+    let earlier_checkpoint = reports.iter().find_map(checked);
     whole.seconds = reports.iter().map(|report| report.seconds).fold(0.0, f64::max);
     let mut sealed = Frontier::default();
     let seams = reports.iter().filter_map(|report| report.range.as_ref());
@@ -108,7 +114,7 @@ pub fn join(genesis: &Genesis, mut reports: Vec<Report>, last: Height) -> Result
         let empty = Report::empty(genesis, whole.depth, whole.checkpoint);
         whole = Report { ok: false, failure: whole.failure, ..empty };
     }
-    Ok(whole)
+    Ok(Report { earlier_checkpoint, ..whole })
 }
 
 impl Report {

@@ -90,6 +90,9 @@ pub struct Report {
     /// The source is a node that cannot tell whether the chain has later blocks.
     pub may_be_behind: bool,
     pub checkpoint: Option<Checkpoint>,
+    /// A second one that the history had to include.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_checkpoint: Option<Checkpoint>,
     /// Whether the proved blocks include the checkpoint, and it is not too old.
     pub anchored: bool,
     /// The lowest height of a checkpoint after which no era rests on classical or retired schemes alone.
@@ -137,6 +140,7 @@ impl Report {
             may_be_behind: false,
             checkpoint,
             anchored: false,
+            earlier_checkpoint: None,
             least_checkpoint: None,
             certificates_checked: 0,
             transfers_checked: 0,

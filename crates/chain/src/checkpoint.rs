@@ -21,6 +21,28 @@ impl Checkpoint {
     }
 }
 
+/// All the checkpoints that a verifier is given: one by name, and one beside its genesis. A history
+/// must include both.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Checkpoints {
+    /// Where the verifier starts, since the keys after the other may be broken by now.
+    pub latest: Option<Checkpoint>,
+    pub earlier: Option<Checkpoint>,
+}
+
+impl Checkpoints {
+    pub fn of(named: Option<Checkpoint>, beside: Option<Checkpoint>) -> Self {
+        let mut both = [beside.filter(|_| beside != named), named];
+        both.sort_by_key(|it| it.map(|block| block.height));
+        Self { latest: both[1], earlier: both[0] }
+    }
+
+    /// The latest first.
+    pub fn iter(self) -> impl Iterator<Item = Checkpoint> {
+        self.latest.into_iter().chain(self.earlier)
+    }
+}
+
 impl fmt::Display for Checkpoint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}:{}", self.height, self.hash)

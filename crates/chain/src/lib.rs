@@ -53,7 +53,7 @@ pub use atomic::{Leg, Step, Terms};
 pub use body::{Body, Contents, Place, Posting, Tree};
 pub use bulk::Payment;
 pub use certificate::Certificate;
-pub use checkpoint::{Checkpoint, CheckpointStatus};
+pub use checkpoint::{Checkpoint, CheckpointStatus, Checkpoints};
 pub use committee::{Committee, Member, Roster};
 pub use details::{Details, Memo, MemoTooLong};
 pub use encoding::{FORMAT_VERSION, Format, decode, encode, read_marked, write_marked};

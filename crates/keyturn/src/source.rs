@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use keyturn_chain::{Checkpoint, CheckpointStatus, Genesis, Header, Trust};
+use keyturn_chain::{
+    Checkpoint, CheckpointStatus, Checkpoints, Genesis, Header, ProofFile, Support, Trust,
+};
 use keyturn_client::{Light, Notice, Options};
 use keyturn_files::{AnchorFile, CheckpointFile};
 use parking_lot::Mutex;
@@ -37,11 +39,13 @@ pub struct Roots {
     #[arg(long, value_name = "FILE", env = "KEYTURN_NETWORK")]
     network: Option<Setting<PathBuf>>,
     /// Believe only the history of this block: HEIGHT:HASH, or a file from `checkpoint take`
-    /// [default: genesis.checkpoint, if it lies beside genesis.json]
+    /// (a genesis.checkpoint beside genesis.json counts too)
     #[arg(long, value_name = "CHECKPOINT", env = "KEYTURN_CHECKPOINT")]
     checkpoint: Option<String>,
     #[arg(skip)]
     read_genesis: Box<OnceLock<(PathBuf, Genesis)>>,
+    #[arg(skip)]
+    read_checkpoints: Box<OnceLock<GivenCheckpoints>>,
 }
 
 /// [`Roots`], and the nodes to ask.
@@ -68,12 +72,33 @@ impl Roots {
         self.genesis.is_some() || self.network.is_some()
     }
 
-    /// A verifier that asks no node.
+    /// A verifier that asks no node. It has no hash path to an earlier checkpoint, and goes by the latest.
     pub fn trust(&self) -> Result<Trust> {
-        let (checkpoint, header) = self.checkpoint()?.unzip();
+        let given = self.checkpoints()?;
+        let Checkpoints { latest, earlier } = given.blocks();
+        if let Some((one, other)) = latest.zip(earlier).filter(|(a, b)| a.height == b.height) {
+            return Err(failure(BAD_INPUT, format!("the checkpoints {one} and {other} conflict")));
+        }
+        self.trust_at(&given, latest)
+    }
+
+    /// The same for `proof`. A hash path trusts no key, so it may lead to either checkpoint.
+    pub fn trust_for(&self, proof: &ProofFile) -> Result<Trust> {
+        let (latest, given) = (self.trust()?, self.checkpoints()?);
+        if let (Support::Checkpoint(_), Some(block)) = (&proof.support, given.blocks().earlier) {
+            let earlier = self.trust_at(&given, Some(block))?;
+            if proof.verify(&mut earlier.clone()).is_ok() {
+                return Ok(earlier);
+            }
+        }
+        Ok(latest)
+    }
+
+    fn trust_at(&self, given: &GivenCheckpoints, checkpoint: Option<Checkpoint>) -> Result<Trust> {
         let mut trust = Trust::new(&self.genesis()?, checkpoint)?;
-        if let Some(header) = header.flatten() {
-            trust.learn_checkpoint(header)?;
+        let mut headers = given.named_header.iter().chain(&given.beside);
+        if let Some(header) = headers.find(|it| Some(Checkpoint::of(it)) == checkpoint) {
+            trust.learn_checkpoint(header.clone())?;
         }
         // A forged file would hide a retirement that an earlier run has seen. No verdict on a file
         // depends on the anchor, so one that cannot be read is no error here.
@@ -86,8 +111,9 @@ impl Roots {
         Ok(trust)
     }
 
+    /// The checkpoint to which a new hash path leads.
     pub fn require_checkpoint(&self) -> Result<Checkpoint> {
-        Ok(self.checkpoint()?.ok_or_else(|| failure(USAGE, "give --checkpoint"))?.0)
+        self.checkpoints()?.named_or_beside().ok_or_else(|| failure(USAGE, "give --checkpoint"))
     }
 
     /// The files that a checkpoint is read from, now or if none is given.
@@ -146,10 +172,13 @@ impl Roots {
         }
     }
 
-    /// The checkpoint, with its header if it came in a file.
-    fn checkpoint(&self) -> Result<Option<(Checkpoint, Option<Header>)>> {
+    fn checkpoints(&self) -> Result<GivenCheckpoints> {
+        if let Some(read) = self.read_checkpoints.get() {
+            return Ok(read.clone());
+        }
         let (file, genesis) = self.genesis_with_file()?;
-        checkpoint_for(&genesis, &file, self.checkpoint.as_deref())
+        let given = GivenCheckpoints::read(&genesis, &file, self.checkpoint.as_deref())?;
+        Ok(self.read_checkpoints.get_or_init(|| given).clone())
     }
 }
 
@@ -157,21 +186,35 @@ fn genesis_of(network: &Setting<PathBuf>) -> Result<Genesis> {
     files::read_genesis(&Network::read(&network.value)?.genesis)
 }
 
-/// The checkpoint that is `given`, or else any that lies beside the `file` of `genesis`.
-pub fn checkpoint_for(
-    genesis: &Genesis,
-    file: &Path,
-    given: Option<&str>,
-) -> Result<Option<(Checkpoint, Option<Header>)>> {
-    if let Some(given) = given {
-        return read_checkpoint(given).map(Some);
+/// Every checkpoint that a command is given.
+#[derive(Debug, Clone)]
+pub struct GivenCheckpoints {
+    named: Option<Checkpoint>,
+    /// Its header, if it came in a file.
+    named_header: Option<Header>,
+    /// The one that lies beside the genesis.
+    pub beside: Option<Header>,
+}
+
+impl GivenCheckpoints {
+    /// `file` is that of `genesis`.
+    pub fn read(genesis: &Genesis, file: &Path, named: Option<&str>) -> Result<Self> {
+        let (named, header) = named.map(read_checkpoint).transpose()?.unzip();
+        let beside = CheckpointFile::beside(file, genesis.hash()).read().code(BAD_INPUT)?;
+        Ok(Self { named, named_header: header.flatten(), beside })
     }
-    let header = CheckpointFile::beside(file, genesis.hash()).read().code(BAD_INPUT)?;
-    Ok(header.map(|header| (Checkpoint::of(&header), Some(header))))
+
+    pub fn blocks(&self) -> Checkpoints {
+        Checkpoints::of(self.named, self.beside.as_ref().map(Checkpoint::of))
+    }
+
+    pub fn named_or_beside(&self) -> Option<Checkpoint> {
+        self.named.or(self.blocks().latest)
+    }
 }
 
 /// Reads `HEIGHT:HASH`, or a file from `checkpoint take`, which also has the header.
-pub fn read_checkpoint(text: &str) -> Result<(Checkpoint, Option<Header>)> {
+fn read_checkpoint(text: &str) -> Result<(Checkpoint, Option<Header>)> {
     match text.parse() {
         Ok(checkpoint) => Ok((checkpoint, None)),
         Err(_) if Path::new(text).exists() => {
@@ -187,12 +230,24 @@ pub fn read_checkpoint(text: &str) -> Result<(Checkpoint, Option<Header>)> {
 impl Source {
     /// A light client that tells `on_notice` of its work.
     pub fn light(&self, on_notice: impl Fn(Notice) + Send + Sync + 'static) -> Result<Light> {
+        self.light_at(self.roots.checkpoints()?.blocks(), on_notice)
+    }
+
+    fn light_at(
+        &self,
+        Checkpoints { latest: checkpoint, earlier }: Checkpoints,
+        on_notice: impl Fn(Notice) + Send + Sync + 'static,
+    ) -> Result<Light> {
         let genesis = self.roots.genesis()?;
         let nodes = node_urls(&self.nodes, self.roots.test_network()?)?;
         let nodes = nodes.ok_or_else(|| failure(USAGE, "give --node URL or --network FILE"))?;
-        let checkpoint = self.roots.checkpoint()?.map(|(checkpoint, _)| checkpoint);
         let on_notice = Arc::new(on_notice);
-        let options = Options { allow_stale: self.allow_stale, on_notice, ..Options::default() };
+        let options = Options {
+            allow_stale: self.allow_stale,
+            earlier_checkpoints: Vec::from_iter(earlier),
+            on_notice,
+            ..Options::default()
+        };
         Ok(Light::with_options(genesis, checkpoint, &nodes, options)?)
     }
 
@@ -214,7 +269,8 @@ impl Source {
         work: impl AsyncFnOnce(Light) -> Result<T>,
     ) -> Result<T> {
         let print = self.notice_printer();
-        let light = self.light(move |notice| match notice {
+        let end = Checkpoints::of(Some(self.roots.require_checkpoint()?), None);
+        let light = self.light_at(end, move |notice| match notice {
             Notice::Warning(_) => {}
             other => print(other),
         })?;

@@ -8,7 +8,7 @@ use keyturn_chain::{Checkpoint, HeaderRun, Height};
 use super::Catalog;
 use crate::errors::damaged;
 use crate::names::MANIFESTS;
-use crate::{RunId, if_intact};
+use crate::{RunId, agree, if_intact};
 
 impl Catalog {
     /// Two last blocks of `epoch`, if it has more than one.
@@ -53,7 +53,18 @@ impl Catalog {
         if chosen.is_empty() {
             return Ok(());
         }
+        // Earlier exports of the same history have the epoch's first bodies.
+        let own = if_intact(self.run_by(chosen[0]))?;
+        for &id in self.runs[&epoch].iter().filter(|id| id.last.height < trusted.height) {
+            let pair = own.as_ref().zip(if_intact(self.run_by(id))?);
+            chosen.extend(pair.is_some_and(|(own, shorter)| agree(own, &shorter)).then_some(id));
+        }
+        let is_forked = self.fork().is_some() || chosen[0] != self.runs[&epoch][0];
         self.runs.insert(epoch, chosen);
+        // Whatever does not follow on is then behind a hole, which a reader must get to see.
+        if !is_forked {
+            return Ok(());
+        }
         for earlier in (fork..epoch).rev() {
             self.keep_linked(earlier, earlier + 1, |id, later| id.last.hash == later.parent);
         }

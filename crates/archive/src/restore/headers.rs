@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use keyturn_chain::{
-    Checkpoint, Handover, Header, HeaderRun, Height, History, Rejection, Schedule, TrustAnchor,
+    Checkpoint, Checkpoints, Handover, Header, HeaderRun, Height, History, Rejection, Schedule,
+    TrustAnchor,
 };
 use keyturn_crypto::Hash;
 use keyturn_history::Headers;
@@ -19,14 +20,15 @@ use crate::{Catalog, Inventory, Lineage, RunId, agree, is_loss};
 const WINDOW_EPOCHS: u64 = 64;
 
 struct Trusted {
-    checkpoint: Option<Checkpoint>,
+    checkpoints: Checkpoints,
     anchor: Option<TrustAnchor>,
 }
 
 impl Trusted {
     fn blocks(&self) -> impl Iterator<Item = (Checkpoint, &'static str)> {
         let anchor = self.anchor.as_ref().map(|it| (it.block(), "this node's anchor"));
-        self.checkpoint.map(|it| (it, "the checkpoint in config.toml")).into_iter().chain(anchor)
+        let given = "the checkpoint in config.toml or genesis.checkpoint";
+        self.checkpoints.iter().map(move |it| (it, given)).chain(anchor)
     }
 
     fn check(&self, found: Checkpoint) -> Result<()> {
@@ -137,13 +139,13 @@ impl Walk<'_> {
         }
         let reached =
             seen.as_ref().map_or(Height::GENESIS, |it| it.height).max(store.extent().headers);
-        if let Some(checkpoint) = self.trusted.checkpoint.filter(|it| it.height > reached)
-            && epochs.of(checkpoint.height).max(self.end) < listed_end
+        let mut beyond = self.trusted.checkpoints.iter().filter(|it| it.height > reached);
+        if beyond.any(|it| epochs.of(it.height).max(self.end) < listed_end)
             && let Some(hole) = self.hole.take()
         {
             return Err(hole.context(format!(
                 "nothing is taken, since nothing shows that the blocks up to {reached} lead to the \
-                 checkpoint in config.toml. Add a copy that has what this archive lacks with a second \
+                 node's checkpoint. Add a copy that has what this archive lacks with a second \
                  --archive, or name a checkpoint among those blocks"
             )));
         }
@@ -218,10 +220,10 @@ impl Restorer<'_> {
     pub fn take_headers(
         &mut self,
         store: &mut (impl ChainWriter + Lineage),
-        checkpoint: Option<Checkpoint>,
+        checkpoints: Checkpoints,
         lost_epochs: Range<u64>,
     ) -> Result<Headers> {
-        let trusted = &Trusted { checkpoint, anchor: store.anchor()? };
+        let trusted = &Trusted { checkpoints, anchor: store.anchor()? };
         self.follow(trusted.blocks().map(|(block, _)| block))?;
         self.archive.follow_own(|epoch| store.end_of(epoch).ok())?;
         (self.progress)("the headers that the node holds".to_owned());

@@ -7,7 +7,7 @@ use keyturn_audit::Problem::{Bad, Missing};
 use keyturn_audit::{ArchiveSource, Options, audit};
 use keyturn_chain::{Checkpoint, Genesis, encode};
 
-use crate::support::{EPOCH_BLOCKS, LAYOUTS, Network, verdict};
+use crate::support::{EPOCH_BLOCKS, Exported, LAYOUTS, Network, verdict};
 
 #[test]
 fn a_flipped_byte_anywhere_is_found_at_its_epoch() {
@@ -80,7 +80,8 @@ fn of_two_histories_in_one_archive_an_audit_passes_only_the_one_that_a_checkpoin
             let checkpoint = Some(Checkpoint::of(&network.blocks[height - 1].header));
             let place = Location::Directory(archive.dir.path().into());
             let source = ArchiveSource::through(&place, &archive.genesis, checkpoint).unwrap();
-            let options = Options { depth: Certificates, checkpoint, range: None };
+            let options =
+                Options { depth: Certificates, checkpoint, earlier_checkpoint: None, range: None };
             let report = audit(&archive.genesis, &source, options, &drop);
             let head = network.blocks.last().unwrap().header.hash();
             match height {
@@ -103,6 +104,30 @@ fn an_export_of_lost_blocks_that_ends_within_an_epoch_can_still_be_chosen() {
     let report =
         audit(&archive.genesis, &source, Options { checkpoint, ..Options::default() }, &drop);
     assert_eq!((verdict(&report), report.blocks.0), (None, 26));
+}
+
+#[test]
+fn a_checkpoint_hides_neither_a_hole_nor_an_earlier_export() {
+    let [short, longer, whole] = [12, 16, 35].map(Network::new);
+    let checkpoint = Some(Checkpoint::of(&longer.blocks[14].header));
+    let anchored = |archive: &Exported| {
+        let place = Location::Directory(archive.dir.path().into());
+        let source = ArchiveSource::through(&place, &archive.genesis, checkpoint).unwrap();
+        let options = Options { depth: Transfers, checkpoint, ..Options::default() };
+        verdict(&audit(&archive.genesis, &source, options, &drop))
+    };
+    let archive = longer.export_into(short.export().dir);
+    // A second export into an open epoch adds only its new blocks.
+    fs::remove_file(archive.path("bodies", 1)).unwrap();
+    let opened = Archive::open(&Location::Directory(archive.dir.path().into()), &archive.genesis);
+    let supply = checked(|at| Ok(Some(encode(&longer.blocks[at as usize - 1].body))));
+    let series = (Kind::Bodies, &[Checkpoint::of(&longer.blocks[15].header)][..]);
+    opened.unwrap().fill(series, 13..17, supply, &mut |_, _| Ok(())).unwrap();
+    assert_eq!(anchored(&archive), None);
+
+    let archive = whole.export_into(archive.dir);
+    fs::remove_file(archive.path("headers", 1)).unwrap();
+    assert_eq!(anchored(&archive), Some((Missing, 17)));
 }
 
 #[test]

@@ -99,7 +99,12 @@ fn a_well_signed_epoch_of_another_history_does_not_join() {
 fn a_checkpoint_anchors_the_true_history_and_refuses_a_forged_or_short_one() {
     let checkpoint = Some(Checkpoint::of(&Network::new(35).block(24).header));
     let anchored = |network: Network| {
-        let report = network.export().report(Options { depth: Seals, checkpoint, range: None });
+        let report = network.export().report(Options {
+            depth: Seals,
+            checkpoint,
+            earlier_checkpoint: None,
+            range: None,
+        });
         (report.anchored, verdict(&report))
     };
     assert_eq!(anchored(Network::new(35)), (true, None));

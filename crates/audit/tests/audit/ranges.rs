@@ -36,7 +36,7 @@ fn the_joined_report_equals_one_machines_wherever_the_ranges_meet() {
     let mut network = Network::new(LAST.0);
     let (archive, checkpoint) = (network.export(), Some(Checkpoint::of(&network.block(24).header)));
     for depth in [Seals, Certificates, Transfers, All] {
-        let options = Options { depth, checkpoint, range: None };
+        let options = Options { depth, checkpoint, earlier_checkpoint: None, range: None };
         let whole = Report { seconds: 0.0, ..archive.report(options) };
         assert!(whole.ok && whole.anchored);
         for count in [1, 2, 5, 16, 50] {
@@ -156,7 +156,8 @@ fn changes_and_claims_of_a_real_history_are_reported_once_wherever_it_is_cut() {
     let source =
         ArchiveSource::open(&Location::Directory(golden.join("archive")), &genesis).unwrap();
     let report = |range| {
-        let options = Options { depth: Transfers, checkpoint: None, range };
+        let options =
+            Options { depth: Transfers, checkpoint: None, earlier_checkpoint: None, range };
         Report { seconds: 0.0, ..audit(&genesis, &source, options, &drop) }
     };
     let (whole, grants) = (report(None), fs::read_to_string(golden.join("grants.csv")).unwrap());

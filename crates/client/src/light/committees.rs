@@ -34,7 +34,10 @@ pub(super) struct Anchoring {
 impl Anchoring {
     /// Starts `trust` at the stored anchor, if there is one that suits it.
     pub fn resume(trust: &mut Trust, options: &Options) -> Result<Self> {
-        let network = *trust.schedule().network();
+        let (network, start) =
+            (*trust.schedule().network(), trust.checkpoint().map(|it| it.height));
+        let are_earlier = options.earlier_checkpoints.iter().all(|it| Some(it.height) <= start);
+        assert!(are_earlier, "a client starts from its latest checkpoint");
         let file = options.anchors.as_ref().map(|dir| AnchorFile::new(dir, network));
         let mut anchoring = Self { file, ..Self::default() };
         let stored = anchoring.file.as_ref().map_or(Ok(None), AnchorFile::read);
@@ -136,6 +139,12 @@ impl Light {
         let NextCommittee { header, committee } = node.next_committee(checkpoint.height).await?;
         let started = trust.start_at_checkpoint(header.0, &committee.0);
         started.map_err(|distrust| node.bad_answer(distrust))?;
+        for &earlier in &self.0.options.earlier_checkpoints {
+            if Checkpoint::of(&*Self::ancestor_from(&trust, node, earlier.height).await?) != earlier
+            {
+                return Err(lacks_checkpoint(node, earlier));
+            }
+        }
         let anchoring = &self.0.anchoring;
         if let Some(stored) = &anchoring.required
             && stored.header.height <= checkpoint.height
@@ -158,15 +167,14 @@ impl Light {
         header: &Header,
     ) -> Result<()> {
         let is_due = self.0.anchoring.lacks_checkpoint.load(Relaxed);
-        let Some(checkpoint) = self.checkpoint().filter(|it| is_due && it.height < header.height)
-        else {
-            return Ok(());
-        };
-        match self.ancestor_of(node, checkpoint.height, header).await {
-            Ok(block) if Checkpoint::of(&block) == checkpoint => Ok(()),
-            Ok(_) => Err(node.bad_answer("its history lacks the checkpoint")),
-            Err(error) => Err(error.if_absent_behind()),
+        let all = self.checkpoint().into_iter().chain(self.0.options.earlier_checkpoints.clone());
+        for checkpoint in Vec::from_iter(all.filter(|it| is_due && it.height < header.height)) {
+            let block = self.ancestor_of(node, checkpoint.height, header).await;
+            if Checkpoint::of(&block.map_err(Error::if_absent_behind)?) != checkpoint {
+                return Err(lacks_checkpoint(node, checkpoint));
+            }
         }
+        Ok(())
     }
 
     /// Comes after the certificate of a header that has passed [`Self::require_checkpoint_below`].
@@ -292,6 +300,10 @@ impl Light {
         let read = async |node| Self::ancestor_from(trust, &node, block.height).await;
         Ok(Checkpoint::of(&*self.read_known(read).await?) == block)
     }
+}
+
+fn lacks_checkpoint(node: &Node, checkpoint: Checkpoint) -> Error {
+    node.bad_answer(format_args!("its history lacks the checkpoint {checkpoint}"))
 }
 
 /// The next page of unverified handovers after `committee`, and the number of the node's newest.

@@ -29,6 +29,8 @@ pub struct Options {
     /// It is off because a node that is cut off looks just like a halted chain, and its balances are
     /// old. Turn it on to read during a known halt (journal/current-state.md).
     pub allow_stale: bool,
+    /// Further blocks that the history must include. None is above the client's checkpoint.
+    pub earlier_checkpoints: Vec<keyturn_chain::Checkpoint>,
     /// By default, warnings go to standard error.
     pub on_notice: Arc<dyn Fn(Notice) + Send + Sync>,
 }
@@ -45,7 +47,12 @@ impl Default for Options {
         };
         // With no home, the attempt to write there gives the warning.
         let anchors = state.unwrap_or_else(|| "/nonexistent".into()).join("keyturn");
-        Self { anchors: Some(anchors), allow_stale: false, on_notice: Arc::new(warn) }
+        Self {
+            anchors: Some(anchors),
+            allow_stale: false,
+            earlier_checkpoints: Vec::new(),
+            on_notice: Arc::new(warn),
+        }
     }
 }
 

@@ -7,11 +7,12 @@ use keyturn_archive::{Archive, Location};
 use keyturn_audit::{
     ArchiveSource, Depth, Exported, NodeSource, Options, Part, Selection, Source, Stretch,
 };
-use keyturn_chain::{Checkpoint, Height};
+use keyturn_chain::{Checkpoints, Height};
 
 use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
 use crate::output::{Report, progress};
-use crate::{files, source, timeout};
+use crate::source::GivenCheckpoints;
+use crate::{files, timeout};
 
 #[derive(Debug, Clone, Copy, clap::Args)]
 struct Patience {
@@ -37,9 +38,9 @@ pub struct AuditArgs {
     #[arg(long, default_value_t)]
     depth: Depth,
     /// A block that the history must include, or a file from `checkpoint take`
-    /// [default: genesis.checkpoint, if it lies beside genesis.json]
-    #[arg(long, value_name = "HEIGHT:HASH", value_parser = checkpoint, env = "KEYTURN_CHECKPOINT")]
-    checkpoint: Option<Checkpoint>,
+    /// (a genesis.checkpoint beside genesis.json counts too)
+    #[arg(long, value_name = "HEIGHT:HASH", env = "KEYTURN_CHECKPOINT")]
+    checkpoint: Option<String>,
     /// Audit only the range from this block on, for `audit-join`
     #[arg(long, value_name = "HEIGHT", value_parser = clap::value_parser!(u64).range(1..))]
     from: Option<u64>,
@@ -53,10 +54,6 @@ pub struct AuditArgs {
     patience: Patience,
 }
 
-fn checkpoint(text: &str) -> Result<Checkpoint> {
-    Ok(source::read_checkpoint(text)?.0)
-}
-
 impl AuditArgs {
     pub fn run(self) -> Result<Report> {
         let genesis = files::read_genesis(&self.genesis)?;
@@ -64,10 +61,8 @@ impl AuditArgs {
         if from.zip(to).is_some_and(|(from, to)| from > to) {
             return Err(failure(USAGE, "--from is above --to"));
         }
-        let checkpoint = match self.checkpoint {
-            None => source::checkpoint_for(&genesis, &self.genesis, None)?.unzip().0,
-            given => given,
-        };
+        let given = GivenCheckpoints::read(&genesis, &self.genesis, self.checkpoint.as_deref())?;
+        let Checkpoints { latest: checkpoint, earlier: earlier_checkpoint } = given.blocks();
         let source: Box<dyn Source> = match (self.node, self.archive) {
             (Some(url), _) => Box::new(NodeSource::connect(&url, self.patience.timeout)?),
             (None, location) => {
@@ -79,7 +74,7 @@ impl AuditArgs {
             Some((part, last)) => Some(part.of(last)),
             None => from.or(to).map(|_| Stretch { from: from.unwrap_or(Height(1)), to }),
         };
-        let options = Options { depth: self.depth, checkpoint, range };
+        let options = Options { depth: self.depth, checkpoint, earlier_checkpoint, range };
         let report = keyturn_audit::audit(&genesis, &*source, options, &progress);
         Ok(Report::new(&report, &report).ok_if(report.ok))
     }
@@ -91,9 +86,9 @@ pub struct JoinArgs {
     #[arg(long, value_name = "FILE", env = "KEYTURN_GENESIS")]
     genesis: PathBuf,
     /// The checkpoint that the ranges must have been audited with
-    /// [default: genesis.checkpoint, if it lies beside genesis.json]
-    #[arg(long, value_name = "HEIGHT:HASH", value_parser = checkpoint, env = "KEYTURN_CHECKPOINT")]
-    checkpoint: Option<Checkpoint>,
+    /// (a genesis.checkpoint beside genesis.json counts too)
+    #[arg(long, value_name = "HEIGHT:HASH", env = "KEYTURN_CHECKPOINT")]
+    checkpoint: Option<String>,
     /// The block that the ranges must reach
     #[arg(long, value_name = "HEIGHT")]
     to: Height,
@@ -112,12 +107,9 @@ impl JoinArgs {
             .collect::<Result<_>>()?;
         let report = keyturn_audit::join(&genesis, reports, self.to)
             .map_err(|cause| failure(BAD_INPUT, cause))?;
-        // As in `audit`, a checkpoint that the auditor has named comes before the file.
-        let wanted = match self.checkpoint.or(report.checkpoint) {
-            None => source::checkpoint_for(&genesis, &self.genesis, None)?.unzip().0,
-            named => named,
-        };
-        if let Some(wanted) = wanted.filter(|it| report.checkpoint != Some(*it)) {
+        let given = GivenCheckpoints::read(&genesis, &self.genesis, self.checkpoint.as_deref())?;
+        let used = [report.checkpoint, report.earlier_checkpoint];
+        if let Some(wanted) = given.blocks().iter().find(|&it| !used.contains(&Some(it))) {
             let problem = format!(
                 "the ranges were audited without the checkpoint {wanted}; \
                  audit them again with --checkpoint {wanted}"

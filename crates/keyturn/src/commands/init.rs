@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use keyturn_api::{NextCommittee, paths};
 use keyturn_chain::control::Applicant;
 use keyturn_chain::control::view::GovernanceView;
-use keyturn_chain::{Checkpoint, Genesis, Trust, ValidatorId};
+use keyturn_chain::{Checkpoint, Checkpoints, Genesis, Trust, ValidatorId};
 use keyturn_client::Node;
 use keyturn_crypto::Keyring;
 use keyturn_files::AnchorFile;
@@ -75,14 +75,14 @@ pub struct Join {
 #[derive(Debug, clap::Args)]
 struct Trusted {
     /// Have the node believe only the history of this block: HEIGHT:HASH, or a file from
-    /// `checkpoint take` [default: genesis.checkpoint, if it lies beside genesis.json]
+    /// `checkpoint take` (a genesis.checkpoint beside genesis.json counts too)
     #[arg(long, value_name = "CHECKPOINT", env = "KEYTURN_CHECKPOINT")]
     checkpoint: Option<String>,
 }
 
 impl Trusted {
-    fn checkpoint(&self, genesis: &Genesis, file: &Path) -> Result<Option<Checkpoint>> {
-        Ok(source::checkpoint_for(genesis, file, self.checkpoint.as_deref())?.unzip().0)
+    fn read(&self, genesis: &Genesis, file: &Path) -> Result<source::GivenCheckpoints> {
+        source::GivenCheckpoints::read(genesis, file, self.checkpoint.as_deref())
     }
 }
 
@@ -100,7 +100,8 @@ impl Init {
     pub fn run(self) -> Result<Report> {
         let (home, genesis) = (Home::new(&self.home), files::read_genesis(&self.genesis)?);
         ceremony::require_unused(&home)?;
-        let checkpoint = self.trusted.checkpoint(&genesis, &self.genesis)?;
+        let given = self.trusted.read(&genesis, &self.genesis)?;
+        let checkpoint = given.named_or_beside();
         let keyring = store_of_home(home.dir()).and_then(|keys| keys.keyring()).code(BAD_INPUT)?;
         let validator = match keyring.0.is_empty() {
             true => self.validator.map(|id| self.confirm(&genesis, ValidatorId(id))).transpose()?,
@@ -114,6 +115,10 @@ impl Init {
         }
         // It writes no signing record, which would claim that these keys have never voted.
         home.write_genesis(&genesis)?;
+        // The settings have room for one.
+        if let Some(other) = given.beside.filter(|it| Some(Checkpoint::of(it)) != checkpoint) {
+            home.checkpoint_file(&genesis).write(other)?;
+        }
         let Self { p2p, api, peers, .. } = self;
         // Last, so that an attempt that fails can be made again.
         home.write_config(&Config { validator, checkpoint, p2p, api, peers, ..Config::default() })?;
@@ -178,9 +183,7 @@ impl Join {
         let network = genesis.hash();
         let view = block_on(self.timeout.wait_for("the node", link.view()))?;
         link.require_network(&view, network)?;
-        if let Some(checkpoint) = self.trusted.checkpoint(&genesis, &self.genesis)? {
-            self.anchor_at(&genesis, checkpoint)?;
-        }
+        self.anchor_at(&genesis, self.trusted.read(&genesis, &self.genesis)?.blocks())?;
         let signer = self.candidate.signer(view.suite)?;
         let Candidate { operator, weight, out, .. } = self.candidate;
         let applicant = signed(|| Applicant::sign(&network, operator, weight, &signer))?;
@@ -188,7 +191,8 @@ impl Join {
     }
 
     /// Writes the home's anchor, since its `config.toml` comes only with `init`.
-    fn anchor_at(&self, genesis: &Genesis, checkpoint: Checkpoint) -> Result<()> {
+    fn anchor_at(&self, genesis: &Genesis, given: Checkpoints) -> Result<()> {
+        let Some(checkpoint) = given.latest else { return Ok(()) };
         let (node, path) =
             (Node::new(&self.node)?, paths::fill(paths::NEXT_COMMITTEE, checkpoint.height));
         let asked = async { Ok(node.get_binary(&path, &()).await?) };
@@ -196,6 +200,15 @@ impl Join {
             block_on(self.timeout.wait_for("the node", asked))?;
         let mut trust = Trust::new(genesis, Some(checkpoint))?;
         trust.start_at_checkpoint(header.0, &committee.0)?;
+        if let Some(earlier) = given.earlier {
+            let asked = async { Ok(node.ancestry(earlier.height, checkpoint.height).await?) };
+            let path = block_on(self.timeout.wait_for("the node", asked))?;
+            let block = trust.verify_ancestor(&path.header.0, Some(&path.ancestry.0))?;
+            if Checkpoint::of(&block) != earlier {
+                let why = format!("the checkpoints {earlier} and {checkpoint} conflict");
+                return Err(failure(BAD_INPUT, why));
+            }
+        }
         let file = AnchorFile::new(&self.candidate.home, genesis.hash());
         let anchor = trust.anchor().expect("the checkpoint's header names a committee");
         file.advance(&anchor, |old| trust.includes(old))?;

@@ -214,7 +214,8 @@ impl Get {
 
 impl Verify {
     pub fn run(self) -> Result<Report> {
-        let (mut trust, proof) = (self.roots.trust()?, files::read_proof(&self.file)?);
+        let proof = files::read_proof(&self.file)?;
+        let mut trust = self.roots.trust_for(&proof)?;
         let header = proof.verify(&mut trust)?;
         let status = match proof.support {
             // No key can forge a hash path, so the checkpoint is never too old for one.

@@ -24,7 +24,7 @@ use self::signing::Signing;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::files;
 use crate::network::Network;
-use crate::source::checkpoint_for;
+use crate::source::GivenCheckpoints;
 use crate::test_accounts::TestAccounts;
 
 /// How long a run waits to learn the height that it signs for.
@@ -91,7 +91,7 @@ impl Load {
         let genesis = files::read_genesis(&network.genesis)?;
         Ok(Self {
             plan,
-            checkpoint: checkpoint_for(&genesis, &network.genesis, None)?.unzip().0,
+            checkpoint: GivenCheckpoints::read(&genesis, &network.genesis, None)?.blocks().latest,
             genesis,
             nodes: network.apis(),
             gateways: Vec::new(),

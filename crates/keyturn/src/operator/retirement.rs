@@ -7,7 +7,7 @@
 use std::collections::HashSet;
 
 use keyturn_chain::control::view::GovernanceView;
-use keyturn_chain::{Committee, Height};
+use keyturn_chain::{Checkpoints, Committee, Height};
 use keyturn_client::{Light, Options};
 use keyturn_crypto::{Hash, PublicKey, Scheme};
 use keyturn_files::AnchorFile;
@@ -124,11 +124,14 @@ impl OperatorClient {
     /// A light client that starts from what the home's node trusts, and writes nothing.
     fn light(&self) -> Result<Light> {
         let anchor = AnchorFile::new(self.home.dir(), self.network).read().code(BAD_INPUT)?;
-        let given = self.home.config().code(BAD_INPUT)?.checkpoint;
-        let trusted = anchor.map(|anchor| anchor.block()).into_iter().chain(given);
-        let checkpoint = trusted.max_by_key(|checkpoint| checkpoint.height);
-        let options = Options { anchors: None, ..Options::default() };
         let (genesis, url) = (self.home.genesis().code(BAD_INPUT)?, self.link.given_url());
+        let published = self.home.published_checkpoint(&genesis).code(BAD_INPUT)?;
+        let given = Checkpoints::of(self.home.config().code(BAD_INPUT)?.checkpoint, published);
+        let mut trusted =
+            Vec::from_iter(anchor.map(|it| it.block()).into_iter().chain(given.iter()));
+        trusted.sort_by_key(|block| block.height);
+        let checkpoint = trusted.pop();
+        let options = Options { anchors: None, earlier_checkpoints: trusted, ..Options::default() };
         Ok(Light::with_options(genesis, checkpoint, &[url.to_owned()], options)?)
     }
 }

@@ -257,6 +257,52 @@ fn every_tool_refuses_a_forger_once_a_nodes_checkpoint_lies_beside_the_genesis()
 }
 
 #[test]
+fn a_named_checkpoint_does_not_hide_the_one_beside_the_genesis() {
+    let sandbox = Sandbox::new();
+    let [honest, forged] = fork(&sandbox);
+    let [good, bad] =
+        [&honest, &forged].map(|net| format!("--node {}", net.network.validators[0].api));
+    let mut passed = 0;
+    let takes = [("early", &forged, &bad), ("true", &honest, &good), ("late", &forged, &bad)];
+    for (name, net, node) in takes {
+        sandbox.ok(&format!("{PAY} --amount 1 --reference {name} {node}"));
+        until("it is above the last checkpoint", || height(net, 0) > passed);
+        let taken = sandbox.ok(&format!("checkpoint take --min-nodes 1 --out {name} {node}"));
+        passed = taken["height"].as_u64().unwrap();
+        sandbox.forget_anchors();
+    }
+    let genesis = "--genesis net/genesis.json";
+    let part = sandbox.ok(&format!("audit {genesis} --to {passed} --checkpoint late {bad}"));
+    std::fs::write(sandbox.path("part"), part.to_string()).unwrap();
+    sandbox.ok(&format!("light --checkpoint late {bad}"));
+
+    std::fs::copy(sandbox.path("true"), sandbox.path("net/genesis.checkpoint")).unwrap();
+    let refuses = |command: String| assert_ne!(sandbox.run(&command).0, 0, "{command}");
+    refuses(format!("audit-join {genesis} --to {passed} part"));
+    for named in ["--checkpoint late", "--checkpoint early"] {
+        for command in ["light", "account show test:1", &format!("audit {genesis}")] {
+            refuses(format!("{command} {named} {bad}"));
+            sandbox.forget_anchors();
+        }
+        refuses(format!("join {genesis} --home new --operator o --weight 1 --out o {named} {bad}"));
+        refuses(format!("audit-join {genesis} --to {passed} {named} part"));
+    }
+    sandbox.ok(&format!("export --archive copy {bad}"));
+    sandbox.ok(&format!("init --home restored {genesis} --checkpoint early"));
+    refuses("restore --home restored --archive copy".to_owned());
+
+    forged.stop(&[0]).unwrap();
+    let checkpoint = keyturn_node::Home::new(sandbox.path("restored")).config().unwrap().checkpoint;
+    forged
+        .home(0)
+        .write_config(&Config { checkpoint, ..forged.home(0).config().unwrap() })
+        .unwrap();
+    std::fs::copy(sandbox.path("true"), sandbox.path("forged/node0/genesis.checkpoint")).unwrap();
+    let refusal = sandbox.run("node --home forged/node0").1.to_string();
+    assert!(refusal.contains("genesis.checkpoint"), "{refusal}");
+}
+
+#[test]
 #[should_panic(expected = "the forged receipt passes")]
 fn known_limit_a_verifier_with_no_anchor_refuses_a_forgers_receipt() {
     let sandbox = Sandbox::new();

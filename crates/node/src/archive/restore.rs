@@ -2,6 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 use keyturn_archive::{Archive, Location, Restorer};
+use keyturn_chain::Checkpoints;
 use keyturn_history::Restored;
 use keyturn_storage::ChainReader;
 use keyturn_store::{ChainStore, Salvage};
@@ -16,10 +17,10 @@ pub fn restore(home: &Home, copies: &[Location], progress: &dyn Fn(String)) -> R
     let copies = copies.iter().map(|it| Archive::open(it, &genesis)).collect::<Result<_, _>>()?;
     let (dir, data) = (home.dir(), &home.data_dir());
     let mut restorer = Restorer::new(copies, Salvage::new(data, &genesis), &genesis, progress)?;
-    restorer.follow(config.checkpoint)?;
+    let checkpoints = Checkpoints::of(config.checkpoint, home.published_checkpoint(&genesis)?);
+    restorer.follow(checkpoints.iter())?;
     let mut store =
         ChainStore::open_to_mend(dir, data, &genesis, &mut |it| restorer.committee(it))?;
-    let checkpoint = home.checkpoint(&genesis, &config, &store)?;
     ensure!(
         store.gap().is_none(),
         "{} holds a chain whose past is not checked yet; restore once the node has done that",
@@ -28,7 +29,7 @@ pub fn restore(home: &Home, copies: &[Location], progress: &dyn Fn(String)) -> R
     // Its first start would take the bodies of a short chain for a sign that it has kept all.
     home.require_retention(&store, &config)?;
     let lost_epochs = store.lost_epochs();
-    let headers = restorer.take_headers(&mut store, checkpoint, lost_epochs)?;
+    let headers = restorer.take_headers(&mut store, checkpoints, lost_epochs)?;
     // The rest goes by what a start will find, which includes the open epoch above a mended seal.
     drop(store);
     let mut store = match headers.unmended.is_empty() {

@@ -97,7 +97,8 @@ fn start_and_run(home: &Home) -> Result<()> {
         signature_blocks: config.retention.signature_blocks,
         // It uploads each epoch as soon as it has it.
         needs_signatures_first: config.archive.is_some(),
-        checkpoint: home.checkpoint(&genesis, &config, &store)?,
+        checkpoint: config.checkpoint,
+        published_checkpoint: home.published_checkpoint(&genesis)?,
         old_vote: voted_at.filter(|_| !recovered.strange_keys.is_empty()),
         workers: config.workers,
         ..ExecutorSettings::default()

@@ -34,6 +34,8 @@ pub struct Settings {
     pub snapshot_work: u64,
     /// A block that the node's history must include.
     pub checkpoint: Option<Checkpoint>,
+    /// The same, from the file beside the genesis.
+    pub published_checkpoint: Option<Checkpoint>,
     /// A height whose committee it loads at its start, so that a vote there can be verified.
     pub old_vote: Option<Height>,
     /// A node that is this far behind skips to the tip, and checks the blocks before it afterwards.
@@ -55,6 +57,7 @@ impl Default for Settings {
             needs_signatures_first: false,
             snapshot_work: 200_000,
             checkpoint: None,
+            published_checkpoint: None,
             old_vote: None,
             skip_blocks: 200_000,
             workers: NonZeroUsize::MIN,

@@ -1,16 +1,17 @@
-//! What a node trusts beside genesis: its operator's checkpoint, and the anchor that it remembers.
+//! What a node trusts beside genesis: its operator's checkpoints, and the anchor that it remembers.
 
 use std::sync::Arc;
 
-use keyturn_chain::{Checkpoint, Height, TrustAnchor};
+use keyturn_chain::{Checkpoint, Checkpoints, Height, TrustAnchor};
 
-use super::Stop;
+use super::{Settings, Stop};
 
 #[derive(Debug, Clone)]
 pub(crate) struct Trusted {
+    /// The one from which the node starts.
     pub checkpoint: Option<Checkpoint>,
     pub anchor: Option<Arc<TrustAnchor>>,
-    /// The blocks of both, which every history that the node takes must include.
+    /// The blocks of all, which every history that the node takes must include.
     pub blocks: Vec<RequiredBlock>,
 }
 
@@ -32,10 +33,19 @@ impl RequiredBlock {
 }
 
 impl Trusted {
-    pub fn new(checkpoint: Option<Checkpoint>, anchor: Option<TrustAnchor>, file: &str) -> Self {
-        let given = checkpoint.map(|block| (block, "the checkpoint in config.toml".to_owned()));
+    pub fn new(settings: &Settings, anchor: Option<TrustAnchor>, file: &str) -> Self {
+        let (named, published) = (settings.checkpoint, settings.published_checkpoint);
+        // A node writes that file itself, and so need not go back to it from a post-quantum anchor.
+        let is_passed = |block: &Checkpoint| {
+            let mut sound = anchor.iter().filter(|it| it.committee.is_post_quantum());
+            named.is_none() && sound.any(|it| it.header.height >= block.height)
+        };
+        let checkpoint = Checkpoints::of(named, published.filter(|it| !is_passed(it))).latest;
+        let given = [(named, "config.toml"), (published, "genesis.checkpoint")].into_iter();
+        let given =
+            given.filter_map(|(block, file)| Some((block?, format!("the checkpoint in {file}"))));
         let remembered = anchor.as_ref().map(|it| (it.block(), format!("the anchor {file}")));
-        let blocks = given.into_iter().chain(remembered);
+        let blocks = given.chain(remembered);
         let blocks = blocks.map(|(block, source)| RequiredBlock { block, source }).collect();
         Self { checkpoint, anchor: anchor.map(Arc::new), blocks }
     }

@@ -32,7 +32,11 @@ impl Stopped {
         let (genesis, disk) = (&NETWORK.genesis, &mut self.disk);
         let salvage = Salvage::new("unused".as_ref(), genesis);
         let restored = Restorer::new(copies, salvage, genesis, &drop).and_then(|mut restorer| {
-            let headers = restorer.take_headers(disk, Some(self.checkpoint), 0..0)?;
+            let headers = restorer.take_headers(
+                disk,
+                keyturn_chain::Checkpoints::of(Some(self.checkpoint), None),
+                0..0,
+            )?;
             restorer.take_rest(disk, headers, self.retention)
         });
         restored.map_err(|error| format!("{error:#}"))

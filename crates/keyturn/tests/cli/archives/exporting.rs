@@ -53,6 +53,24 @@ fn an_export_that_ends_at_a_change_of_committee_restores_whole() {
     assert_eq!((&restored["height"], &restored["left_out"]), (&json!(last), &json!(0)));
 }
 
+/// A block with none after it may still be one that a power cut takes from every node.
+#[test]
+fn a_checkpoint_is_written_only_once_the_anchor_has_its_block() {
+    let sandbox = Sandbox::new();
+    let (net, url, last) = after_a_handover(&sandbox);
+    sandbox.ok(&format!("{EXPORT} {url} --to {last}"));
+    new_home(&sandbox, "new", &[net.network.validators[0].p2p.clone()], "");
+    let (home, file) = (Home::new(sandbox.path("new")), sandbox.path("new/genesis.checkpoint"));
+    let linked = home.config().unwrap();
+    home.write_config(&Config { peers: Vec::new(), ..linked.clone() }).unwrap();
+    sandbox.ok("restore --home new --archive copy");
+    await_status(&start_home(&sandbox, &net, "new").1, "it has loaded", |now| now.height.0 == last);
+    wait_blocks(&net, 0, 25);
+    assert!(!file.exists());
+    home.write_config(&linked).unwrap();
+    until("it writes the checkpoint", || file.exists());
+}
+
 /// An export of that release takes this lock, and would cut a file off at a damaged frame.
 #[test]
 fn a_node_keeps_release_0_2_out_of_a_directory_in_the_old_layout() {

@@ -36,11 +36,15 @@ fn a_keeper_of_another_history_lets_nobody_prune() {
     await_status(&node, "the second history is longer", |now| now.height > parted + 80);
     load_until_a_snapshot(&sandbox, &net);
 
-    name_keepers(&sandbox, &net, &["keeper"]);
     await_status(&start_home(&sandbox, &net, "keeper").1, "it is up", |now| now.height > parted);
-    wait_for_many_answers(&net);
-    let file = format!("bodies/{:012}.bodies", parted.0 / 10 + 1);
-    assert!(net.home(0).data_dir().join(file).exists(), "the last copy is gone");
+    name_keepers(&sandbox, &net, &["keeper"]);
+    let file = net.home(0).data_dir().join(format!("bodies/{:012}.bodies", parted.0 / 10 + 1));
+    until("the node has refused the keeper's word", || {
+        assert!(file.exists(), "the last copy is gone");
+        fs::read_to_string(sandbox.path("net/logs/node0.log"))
+            .unwrap()
+            .contains("a keeper has another block")
+    });
 }
 
 #[test]

@@ -28,7 +28,7 @@ impl Chain {
         storage: Box<dyn ChainWriter + Send>,
         settings: &Settings,
     ) -> Result<Self, Stop> {
-        let trusted = Trusted::new(settings.checkpoint, storage.anchor()?, &storage.anchor_name());
+        let trusted = Trusted::new(settings, storage.anchor()?, &storage.anchor_name());
         let mut chain = Self {
             schedule: Arc::new(Schedule::new(genesis).map_err(Stop::Schedule)?),
             height: storage.extent().headers,
