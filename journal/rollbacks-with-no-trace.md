@@ -8,4 +8,25 @@ In the first run all machines lose power at height h, and a quorum returns. In t
 
 Only state outside the snapshot can tell. A signer on another machine is such state: the node's record and the guard check each other. A counter on a second volume would be rolled back with a virtual machine, and one in a token would cost a write to the token for every vote. Both would be options that are off by default, so neither was built.
 
+A node's archive is outside the snapshot too, and `resume` looks at it. A start with no operator does not. The archive's end is that of any history in it, and it may be out of reach after the same power cut. Waiting for it would let a store halt the chain, and not waiting would make the check a race. It could narrow this case, and was not built.
+
 Test: `known_limit_a_quorum_that_is_rolled_back_with_no_trace_does_not_fork`.
+
+## A machine that was left in a halt, with its record
+
+In the first run three validators lose power at height h and return. In the second, copies of two are resumed at h while the originals are off, and go on with the fourth. Then those stop, and the three originals return. Nothing has written to their disks, and nobody who knows is up.
+A `resume` cannot reach a machine that is off, and cannot tell it from one that is destroyed, for which it must work. Only a write to the old disk helps, and `record send` is that.
+
+Test: `known_limit_machines_that_were_left_in_a_halt_with_their_records_do_not_fork`.
+
+## A left machine at a vacant seat, once nobody remembers its successor
+
+In the first run a validator is down from height h on, and returns in a halt at a later height, after its peers have restarted. In the second it had run on another machine for a part of that time. No block names a process before the seat's first claim.
+Old certificates differ, but nodes neither fetch nor keep them all, and the successor's votes need be in none. Searching those at hand would narrow this further, and could not close it. The first claim on version 5 does.
+
+Test: `known_limit_a_left_machine_does_not_take_a_vacant_seat_after_its_peers_have_restarted`.
+
+## Copies that the file system hides
+
+A backup that is written in place is noticed because the mark gets a new file at each vote. A full disk has no room for one, and a signer goes on there. That is a choice: stopping it would cost its validator's vote whenever its disk fills. A node stops on a full disk.
+With `KEYTURN_TRUST_FILE_SYSTEM`, or a false `record declare-unused`, the operator has overruled the check. All three leave what a snapshot leaves, and share its test.

@@ -1,6 +1,6 @@
 # A handover gives a seat back to a dead process
 
-**Found by** the simulator, in seed 15063676 on `db35f149`. This bug is open.
+**Found by** the simulator, in seed 15063676 on `db35f149`.
 
 **How it showed.** At a handover, an honest node stopped signing and said that another process signs with its keys. There was none, and nothing conflicting was signed.
 
@@ -16,9 +16,9 @@ It takes all of these:
 
 The model check had found [the milder case](../seats.md), in which the node is only held back again. That led to the second acceptance.
 
-**What it costs.** The node does not vote until it is restarted. If the quorum needs it, the chain halts, against P5. The restarted node is then held back, and also needs `keyturn resume`. Both remedies worked in the simulator.
+**What it did.** The node does not vote until it is restarted. If the quorum needs it, the chain halts, against P5. The restarted node is then held back, and also needs `keyturn resume`. Both remedies worked in the simulator.
 
-**No fix was tried.** Which id a handover installs is part of protocol version 5, and a claim must not move it, or a thief of the old keys could keep the owner out.
-Rule S7 binds only the node, and safety does not rest on it. So a process that loses its seat to a handover could watch for votes and claim again, as it does after a restart. That needs the model check.
+**Fix.** Which id a handover installs is part of protocol version 5, and stays. Rule S7 binds only the node, and safety does not rest on it. So a holder that loses its seat at a handover now watches for votes and claims again, as after a restart.
+It never signs under the dead id unasked. If the quorum needs it before its claim applies, it is held back like any node with a lost record.
 
-**Test.** `known_limit_a_wiped_validator_votes_after_a_rotation_that_its_new_acceptance_has_missed` is expected to fail. The judge does not excuse this case, so other seeds can fail by it.
+**Test.** `a_wiped_validator_votes_after_a_rotation_that_its_new_acceptance_has_missed`.

@@ -115,13 +115,11 @@ async def _with_signers(f: Faults, nodes: list[int]) -> AsyncIterator[list[tuple
             process = vault.running(directory, f"{trap.SIGNER_HOST}:{relay.port}")
             signers.append((await stack.enter_async_context(process), relay))
         waves = [nodes[first : first + f.spare] for first in range(0, len(nodes), f.spare)]
-        # From version 5 a new signer claims its seat, which takes the other validators' blocks.
-        for entering in waves if f.tap.version >= 5 else [nodes]:
-            async with f.down("stop", entering):
-                for node in entering:
-                    await signers[nodes.index(node)][0].take(f.net.home(node))
-                    await f.net.hosts.flush(node)
-            await await_rejoin(f.tap)
+        async with f.down("stop", nodes):
+            for node, (signer, _) in zip(nodes, signers, strict=True):
+                await signer.take(f.net.home(node))
+                await f.net.hosts.flush(node)
+        await await_rejoin(f.tap)
         try:
             yield signers
         finally:

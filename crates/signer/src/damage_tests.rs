@@ -137,3 +137,11 @@ fn the_note_of_the_served_node_gains_a_format_and_a_later_one_is_refused() {
     let error = format!("{:#}", last_served(dir.path()).err().unwrap());
     assert!(error.contains(&keyturn_chain::Rejection::UnknownFormat(2).to_string()), "{error}");
 }
+
+#[test]
+#[should_panic(expected = "one bad file stops the signer")]
+fn known_limit_a_signer_starts_beside_a_damaged_key_file_that_it_does_not_need() {
+    let mut files = history().1;
+    files.push(("keys/ml-dsa-87.0.key".into(), b"damaged".to_vec()));
+    assert!(Server::open(lay_out(&files).path()).is_ok(), "one bad file stops the signer");
+}

@@ -409,3 +409,14 @@ fn a_vote_at_the_first_block_does_not_make_the_copy_of_an_unused_guard_intact() 
     prepare(&mut guard, Height(1));
     assert_eq!(guard.guarded().coverage, Coverage::Unknown);
 }
+
+#[test]
+#[should_panic(expected = "one far-off vote shuts out the present ones")]
+fn known_limit_a_guard_signs_at_the_present_height_after_a_request_for_a_far_off_one() {
+    let (_dir, mut guard) = guard_up_to(OPEN);
+    let mut skip = |height| {
+        guard.sign((at(height, 0, Ballot::Skip), Warrant::Vacant), b"vote", &key(ME.0).into())
+    };
+    let _ = skip(1 << 40);
+    assert!(skip(OPEN.next().0).is_ok(), "one far-off vote shuts out the present ones");
+}

@@ -12,6 +12,8 @@ use crate::{Report, Standing, Warrant};
 
 /// Rule S6: a claim that has not applied after this many blocks counts as a stall.
 pub const CLAIM_PATIENCE: u64 = 20;
+/// Rule S5: after this many blocks, a stranger waits no longer for peers that do not answer it.
+const ANSWER_PATIENCE: u64 = 10;
 
 #[derive(Debug, Clone)]
 pub struct Tenancy {
@@ -19,11 +21,13 @@ pub struct Tenancy {
     stage: Stage,
     /// The open height from which it has claimed without a break.
     claims_since: Option<Height>,
+    /// The open height at which voters that are a quorum with it had first answered.
+    heard_since: Option<Height>,
 }
 
 impl Tenancy {
     pub fn new(occupant: Occupant, stage: Stage) -> Self {
-        Self { occupant, stage, claims_since: None }
+        Self { occupant, stage, claims_since: None, heard_since: None }
     }
 
     pub fn on(&mut self, event: Event) {
@@ -99,6 +103,9 @@ impl Tenancy {
         if self.stage == Stage::Overtaken && !own.at(since.back(1)).any(is_commit) {
             self.on(Event::LeftBehind);
         }
+        if self.is_strange() && survey.has_quorum(open, survey.me(), |it| it.voting) {
+            self.heard_since.get_or_insert(open.height);
+        }
         let claims = is_seated && !is_superseded && self.may_claim(survey, open);
         self.claims_since = claims.then(|| self.claims_since.unwrap_or(open.height));
         if survey.has_stalled(open, own) || self.is_overdue(survey, open) {
@@ -127,8 +134,12 @@ impl Tenancy {
             Stage::Watching | Stage::HeldBack => {
                 let from =
                     recent.max(survey.silent_from()).max(self.occupant.since + SILENT_HEIGHTS);
-                survey.fresh_from.is_some()
-                    && survey.has_quorum(open, None, |it| it.voting && it.open_height >= from)
+                let vote_from = |with, from| {
+                    survey.has_quorum(open, with, |it| it.voting && it.open_height >= from)
+                };
+                let due = self.heard_since.map(|since| from.max(since + ANSWER_PATIENCE));
+                (survey.fresh_from.is_some() && vote_from(None, from))
+                    || due.is_some_and(|due| open.height >= due && vote_from(survey.me(), due))
             }
             Stage::Holding
             | Stage::ResumedForHandover

@@ -48,7 +48,15 @@ impl Run {
 
 fn give_up_above(home: &Home, last: Height) -> Result<Report> {
     let (genesis, _lock) = (home.genesis()?, home.lock()?);
+    if let Some(pinned) = home.config()?.checkpoint.filter(|it| it.height > last) {
+        anyhow::bail!("config.toml has the later checkpoint {pinned}, so remove that first");
+    }
+    let checkpoint = home.checkpoint_file(&genesis);
+    let is_later = checkpoint.read()?.is_some_and(|it| it.height > last);
     let aside = ChainStore::give_up_above(home.dir(), &home.data_dir(), &genesis, last)?;
+    if is_later {
+        std::fs::rename(checkpoint.path(), checkpoint.path().with_added_extension("given-up"))?;
+    }
     let text = format!("The chain ends at block {last}. The rest is in {}", aside.display());
     Ok(Report::new(&json!({"height": last, "set_aside": aside.display().to_string()}), text))
 }

@@ -6,7 +6,9 @@ use keyturn::localnet::Localnet;
 
 use crate::full_disk::with_own_mounts;
 use crate::signer::succeed;
-use crate::support::{Sandbox, height, quick, reason, start_until_voting, until, wait_blocks};
+use crate::support::{
+    Sandbox, height, quick, reason, start_until_voting, until, version_4, wait_blocks,
+};
 
 fn shell(sandbox: &Sandbox, script: &str) {
     let mut command = sandbox.command("sh");
@@ -113,4 +115,17 @@ fn a_disk_that_cannot_tell_copies_is_refused_and_a_record_that_leaves_it_is_a_co
     }
     net.start(&[0]).unwrap();
     await_held_back(&net, 0);
+}
+
+/// Release 0.3 opens every directory whose fence has the format of one on version 4.
+#[test]
+#[should_panic(expected = "release 0.3 would open it")]
+fn known_limit_a_directory_on_version_5_stops_release_0_3_before_it_rewrites_the_record() {
+    let [before, after] = [version_4(quick(1)), quick(1)].map(|init| {
+        let sandbox = Sandbox::new();
+        let data = sandbox.network(&init).home(0).data_dir();
+        // Its magic, kind and format version.
+        fs::read(data.join("sealed/999999999999.sealed")).unwrap()[..14].to_vec()
+    });
+    assert!(before != after, "release 0.3 would open it");
 }

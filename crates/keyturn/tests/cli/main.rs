@@ -23,6 +23,7 @@ mod forgery;
 mod full_disk;
 #[cfg(feature = "protocol-2")]
 mod gateway;
+mod giving_up;
 mod golden;
 #[cfg(feature = "protocol-2")]
 mod guarded;

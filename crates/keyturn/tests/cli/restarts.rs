@@ -162,7 +162,15 @@ fn two_of_four_with_empty_disks_are_held_back_until_an_operator_resumes_them() {
         assert_eq!(sandbox.ok(&resume(2))["voting"], true);
         // Votes of the killed may now complete one more block, after which it is held back anew.
         until("it is still held back", || is_held(3));
-        until("it is resumed", || sandbox.keyturn(&resume(3)).output().unwrap().status.success());
+        until("it is resumed", || {
+            let (status, said) = sandbox.run(&resume(3));
+            let is_overtaken =
+                ["the node's last block is", "only now been held back", "blocks up to"]
+                    .iter()
+                    .any(|words| said.to_string().contains(words));
+            assert!(status == 0 || is_overtaken, "{said}");
+            status == 0
+        });
         let log = fs::read_to_string(sandbox.path("net/logs/node3.log")).unwrap();
         assert!(log.contains("the operator asks to resume"), "{log}");
         wait_blocks(net, 0, 3);

@@ -1,15 +1,14 @@
 //! Changes of committee on a running network.
 
-use keyturn_chain::control::Change;
 use keyturn_chain::control::view::Ending;
 use keyturn_chain::{Height, Trust, ValidatorId};
-use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
+use keyturn_crypto::{Scheme, Suite};
 use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Simulation};
 use keyturn_protocol::Standing;
 use keyturn_storage::{ChainReader, Proofs};
 
-use super::{running, setup};
-use crate::seconds;
+use super::{VERSION, running, setup};
+use crate::{is_waiting, seconds};
 
 #[test]
 fn activation_waits_for_a_quorum_of_keys() {
@@ -156,25 +155,6 @@ fn proposer_voter_syncer_light_client_and_auditor_agree_around_the_activation() 
 }
 
 #[test]
-fn old_builds_stop_where_a_new_version_activates_and_return_once_upgraded() {
-    let mut network = Simulation::found(Seed(7), setup(10));
-    (0..3).for_each(|node| network.install(node, ProtocolVersion::FIRST));
-    network.start(0..10);
-    network.set_min_ready(0.67);
-    network.propose(Change::Version(ProtocolVersion(2)), Some(Height(20)));
-
-    network.run_until(Height(18));
-    assert!((0..3).all(|node| network.is_up(node)));
-    network.run_until(Height(25));
-    assert!((0..3).all(|node| !network.is_up(node)));
-
-    (0..3).for_each(|node| network.install(node, ProtocolVersion(2)));
-    network.start(0..3);
-    network.wait_until_voting(0..10);
-    network.audit();
-}
-
-#[test]
 fn a_node_that_stored_a_handover_but_not_its_block_is_still_known_to_its_peers() {
     let mut network = running(8, 4);
     network.register_keys(0..4, Scheme::ML_DSA_65);
@@ -221,9 +201,18 @@ fn a_node_that_has_restarted_reports_ready_only_once_it_votes() {
     network.schedule(Suite::HYBRID, Height(60));
     network.wait_for(|it| it.governance().pending.is_some_and(|it| it.ready_weight.0 > 0));
     network.start(3);
-    network.wait_for(|network| matches!(network.status(3).standing, Standing::Waiting(_)));
+    network.wait_for(|network| is_waiting(network, 3));
     // Only further answers could show that no copy of it runs.
     network.impose(Rule::lose(0..3, 3).of_kinds([Kind::Recovery]));
+    if VERSION.has(keyturn_crypto::Rule::Seats) {
+        // Its claim is on its way, and needs no answers.
+        network.wait_for(|network| {
+            assert!(network.governance().pending.unwrap().ready_weight.0 <= 3);
+            network.holds_seat(3)
+        });
+        network.wait_for(|network| network.governance().pending.unwrap().ready_weight.0 == 4);
+        return;
+    }
     network.run_until(Height(59));
     assert_eq!(network.governance().pending.unwrap().ready_weight.0, 3);
 }
@@ -233,6 +222,8 @@ fn a_node_that_has_stopped_signing_does_not_report_ready() {
     let mut network = running(7, 4);
     network.register_keys(0..4, Scheme::ML_DSA_65);
     let copy = network.add_twin(3);
+    // Or it could claim the seat before any peer has a vote that it lacks.
+    network.run_until(network.height() + 2);
     network.start(copy);
     network.wait_for(|network| network.status(copy).standing == Standing::Twin);
     network.kill(3);

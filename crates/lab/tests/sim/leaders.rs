@@ -197,3 +197,20 @@ fn a_validator_that_missed_hundreds_of_rounds_soon_helps_to_commit() {
     let open = network.height().next();
     assert!(network.wait_for(|it| it.height() >= open) < Duration::from_secs(10));
 }
+
+#[test]
+#[should_panic(expected = "the slow leader keeps its turns")]
+fn known_limit_a_leader_that_always_proposes_just_within_the_timeout_is_passed_over() {
+    let mut network = steady(1, 4);
+    let late = Effect::Delay(Duration::from_millis(200));
+    network.impose(Rule::new(0, ALL, late).of_kinds([Kind::Proposal]));
+    network.run_until(network.height() + 60);
+    let leads = |_: &u32| {
+        let leader = network.leader(Round(0));
+        network.run_until(network.height().next());
+        leader == 0
+    };
+    let turns = (0..40).filter(leads).count();
+    assert_eq!(network.counts().timeouts, 0);
+    assert!(turns < 5, "the slow leader keeps its turns: {turns} of 40");
+}

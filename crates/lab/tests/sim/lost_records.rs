@@ -11,7 +11,8 @@ use keyturn_protocol::sync::{Ask, Request};
 use keyturn_protocol::{Consensus, Message, Report, Standing};
 use keyturn_storage::ChainReader;
 
-use super::{running, running_with, setup};
+use super::restarts::cut_off_with_a_twin;
+use super::{VERSION, running, running_with, setup};
 use crate::{ALL, is_commit, seconds, tap, vote_in};
 
 const MOMENT: Duration = Duration::from_millis(200);
@@ -132,13 +133,7 @@ fn the_mark_of_a_node_that_resumed_a_stall_is_gone_three_blocks_later() {
 fn one_liar_and_one_lost_disk_cause_no_fork() {
     let (liar, holder, laggard, wiped) = (0, 1, 2, 3);
     let mut network = running(3, 4);
-    let twin = network.add_twin(liar);
-    network.pause(liar);
-    network.start(twin);
-    network.wait_until_voting(twin);
-    network.resume(liar);
-    network.wait_until_voting([liar, twin]);
-    let cut = network.impose(Rule::partition([laggard, twin]));
+    let (_, cut) = cut_off_with_a_twin(&mut network, liar, laggard);
     network.run_until(network.height() + 10);
 
     network.wipe(wiped);
@@ -264,6 +259,9 @@ fn a_laggards_answer_does_not_clear_the_mark_of_a_validator_that_is_a_quorum_by_
     network.resume_once_held_back(1);
     network.wait_for(|network| network.status(1).standing == Standing::Voting);
     assert!(network.status(1).record_lost);
+    if VERSION.has(keyturn_crypto::Rule::Seats) {
+        network.wait_for(|network| network.holds_seat(1));
+    }
     network.run_until(network.height() + 3);
     assert!(!network.status(1).record_lost);
 }

@@ -4,31 +4,41 @@ use std::time::Duration;
 
 use keyturn_chain::{Height, Round};
 use keyturn_crypto::{Scheme, Suite};
-use keyturn_lab::sim::{Kind, Rule, Seed, Simulation, Tactic};
+use keyturn_lab::sim::{Kind, Rule, RuleId, Seed, Simulation, Tactic};
 use keyturn_protocol::sync::{Ask, Request};
 use keyturn_protocol::{Consensus, Message, Standing};
 use keyturn_storage::{ChainReader, ChainWriter};
 
-use super::{running, setup};
+use super::{VERSION, running, setup};
 use crate::{ALL, is_commit, seconds, skip, tap};
 
 /// Less than a restarted node waits before it takes the chain to have stalled.
 const BEFORE_THE_STALL: Duration = Duration::from_millis(2500);
 
 fn is_catching_up(network: &Simulation, node: usize) -> bool {
-    network.status(node).standing == Standing::CatchingUp
+    let status = network.status(node);
+    matches!(status.standing, Standing::CatchingUp | Standing::Claiming) && !status.caught_up
 }
 
-#[test]
-fn a_restarted_node_signs_only_from_two_heights_past_its_peers() {
-    let mut network = running(1, 4);
-    network.kill(3);
-    network.run_until(Height(30));
-    network.start(3);
-
-    let open = network.height().next();
-    assert!(network.wait_until_voting(3) < seconds(3));
-    assert!(network.status(3).open_height >= open + 2);
+/// Cuts off `laggard` with a second process of `liar`, and returns that process and the cut.
+pub fn cut_off_with_a_twin(
+    network: &mut Simulation,
+    liar: usize,
+    laggard: usize,
+) -> (usize, RuleId) {
+    let twin = network.add_twin(liar);
+    // With seats only one of the two votes, and the other only answers.
+    if !VERSION.has(keyturn_crypto::Rule::Seats) {
+        // A second process begins to sign only while the first is silent.
+        network.pause(liar);
+        network.start(twin);
+        network.wait_until_voting(twin);
+        network.resume(liar);
+        network.wait_until_voting([liar, twin]);
+    }
+    let cut = network.impose(Rule::partition([laggard, twin]));
+    network.start(twin);
+    (twin, cut)
 }
 
 #[test]
@@ -55,15 +65,8 @@ fn a_wiped_node_gets_back_all_its_votes_of_every_round() {
 #[test]
 fn a_restarted_node_does_not_count_itself_among_those_that_prove_the_height() {
     let mut network = running(3, 4);
-    let twin = network.add_twin(0);
-    // A second process begins to sign only while the first is silent.
-    network.pause(0);
-    network.start(twin);
-    network.wait_until_voting(twin);
-    network.resume(0);
-    network.wait_until_voting([0, twin]);
+    let (twin, cut) = cut_off_with_a_twin(&mut network, 0, 1);
     network.back_up(3);
-    let cut = network.impose(Rule::partition([1, twin]));
     network.run_until(network.height() + 10);
 
     // A laggard and a liar's second process both stand at the height of the backup.

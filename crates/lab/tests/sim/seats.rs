@@ -412,6 +412,19 @@ fn one_resume_outlasts_a_handover_that_replaces_all_keys() {
 
 #[test]
 fn a_left_machine_does_not_take_a_seat_that_is_still_vacant_long_after_the_raise() {
+    start_a_left_machine_at_a_vacant_seat(|network| network.kill(2));
+}
+
+#[test]
+#[should_panic(expected = "the left machine votes")]
+fn known_limit_a_left_machine_does_not_take_a_vacant_seat_after_its_peers_have_restarted() {
+    start_a_left_machine_at_a_vacant_seat(|network| {
+        network.kill(0..3);
+        network.start(0..2);
+    });
+}
+
+fn start_a_left_machine_at_a_vacant_seat(halt: fn(&mut Simulation)) {
     let mut network = of_version(1, ProtocolVersion::V4);
     let moved = move_away(&mut network, 3);
     network.run_until(network.height() + 2);
@@ -420,12 +433,13 @@ fn a_left_machine_does_not_take_a_seat_that_is_still_vacant_long_after_the_raise
     network.propose(Change::Version(ProtocolVersion::V5), Some(ACTIVATION));
     network.run_until(ACTIVATION + 30);
     assert_eq!(network.committee_at(ACTIVATION).version, ProtocolVersion::V5);
-    network.kill(2);
+    halt(&mut network);
     // It runs as before. The judge takes a disk that was never harmed to have all votes.
     network.corrupt(3, []);
     network.start(3);
-    network.run_while(seconds(10), |network| !is(network, 3, Standing::Voting));
-    assert!(is(&network, 3, Standing::HeldBack));
+    network.wait_for(|it| is(it, 3, Standing::Voting) || is(it, 3, Standing::HeldBack));
+    assert!(is(&network, 3, Standing::HeldBack), "the left machine votes");
+    network.run_while(seconds(10), |network| is(network, 3, Standing::HeldBack));
 }
 
 #[test]
@@ -461,4 +475,45 @@ fn known_limit_machines_that_were_left_in_a_halt_with_their_records_do_not_fork(
     (2..4).for_each(|node| network.corrupt(node, []));
     network.start(1..4);
     network.run_for(seconds(20));
+}
+
+#[test]
+fn a_wiped_validator_gets_its_seat_though_one_peer_is_out_of_its_reach() {
+    let mut network = seated(1);
+    network.impose(Rule::new(3, 0, Effect::Sever).both_ways());
+    network.wipe(3);
+    network.start(3);
+    network.run_until(network.height() + 25);
+    assert!(network.holds_seat(3) && network.status(3).caught_up);
+}
+
+#[test]
+#[should_panic(expected = "the wiped node stays out")]
+fn known_limit_a_wiped_validator_whose_claims_are_kept_out_votes_by_itself() {
+    let mut network = seated(4);
+    network.impose(without_notices_of(3));
+    network.wipe(3);
+    network.start(3);
+    network.run_until(network.height() + 60);
+    assert!(is(&network, 3, Standing::Voting), "the wiped node stays out");
+}
+
+#[test]
+#[should_panic(expected = "the switch has no way back")]
+fn known_limit_keys_that_are_lost_with_the_last_block_before_a_switch_do_not_halt_the_chain() {
+    let mut network = about_to_go_hybrid(1);
+    network.run_until(ACTIVATION.back(1));
+    network.withhold_keys(0..2, Scheme::ML_DSA_65);
+    network.run_for(seconds(20));
+    assert!(network.height() >= ACTIVATION, "the switch has no way back");
+}
+
+#[test]
+#[should_panic(expected = "its registration misses every block")]
+fn known_limit_a_validator_that_is_over_a_block_time_away_gets_its_keys_registered() {
+    let mut network = seated(1);
+    network.impose(Rule::new(3, ALL, Effect::Lag(Duration::from_millis(750))).both_ways());
+    network.register_keys(3, Scheme::ED25519);
+    network.run_until(Height(100));
+    assert!(network.committee_at(Height(100)).number > 0, "its registration misses every block");
 }

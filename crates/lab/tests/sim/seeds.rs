@@ -31,3 +31,12 @@ fn a_seed_replays_identically() {
     assert!(first[5].has_real_schemes);
     assert_ne!(first[0].fingerprint, first[1].fingerprint);
 }
+
+#[test]
+#[should_panic(expected = "more than three honest blocks")]
+fn known_limit_a_transfer_waits_for_at_most_three_blocks_of_honest_leaders() {
+    for seed in 0..300 {
+        let waits = Run::of(Seed(seed), Trace::Nothing).trial.transfer_waits;
+        assert!(waits.keys().all(|it| *it <= 3), "more than three honest blocks: seed {seed}");
+    }
+}

@@ -9,10 +9,10 @@ use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Simulation, Tactic};
 use keyturn_protocol::Standing;
 
 use super::setup;
-use crate::{ALL, is_commit, seconds};
+use crate::{ALL, is_commit, is_waiting, seconds};
 
 /// Four validators, of which the last runs on machines 3 and 4. The first of those is active.
-fn with_standby(seed: u64) -> Simulation {
+pub fn with_standby(seed: u64) -> Simulation {
     let mut network = Simulation::found(Seed(seed), setup(4));
     network.add_standby(3);
     network.start(0..5);
@@ -21,7 +21,7 @@ fn with_standby(seed: u64) -> Simulation {
     network
 }
 
-fn is_voting(network: &Simulation, node: usize) -> bool {
+pub fn is_voting(network: &Simulation, node: usize) -> bool {
     network.is_up(node) && network.status(node).standing == Standing::Voting
 }
 
@@ -211,13 +211,13 @@ fn a_node_that_ran_on_counts_its_record_as_lost_once_its_signer_is_restored_from
 fn a_standby_waits_for_no_new_heights_that_the_first_node_has_waited_for_already() {
     let mut network = with_standby(10);
     network.restart_signer(3, None);
-    network.wait_for(|network| matches!(network.status(3).standing, Standing::Waiting(_)));
+    network.wait_for(|network| is_waiting(network, 3));
     network.wait_for(|network| is_voting(network, 3));
     // The time of one renewal.
     network.run_for(Duration::from_millis(200));
     network.kill(3);
     network.wait_for(|network| {
-        assert!(!matches!(network.status(4).standing, Standing::Waiting(_)));
+        assert!(!is_waiting(network, 4));
         is_voting(network, 4)
     });
     network.run_until(network.height() + 5);
@@ -227,32 +227,10 @@ fn a_standby_waits_for_no_new_heights_that_the_first_node_has_waited_for_already
 fn a_standby_goes_on_with_the_wait_that_the_first_node_has_begun() {
     let mut network = with_standby(15);
     network.restart_signer(3, None);
-    network.wait_for(|network| matches!(network.status(3).standing, Standing::Waiting(_)));
+    network.wait_for(|network| is_waiting(network, 3));
     // The time of one renewal.
     network.run_while(Duration::from_millis(200), |network| !is_voting(network, 3));
     network.cut_power(3);
-    network.wait_for(|network| {
-        assert!(!matches!(network.status(4).standing, Standing::Waiting(_)));
-        is_voting(network, 4)
-    });
-    network.run_until(network.height() + 5);
-}
-
-#[test]
-fn a_standby_waits_for_no_new_heights_after_a_first_node_that_resumed_in_a_stall() {
-    let mut network = with_standby(14);
-    network.restart_signer(3, None);
-    network.wait_for(|network| matches!(network.status(3).standing, Standing::Waiting(_)));
-    let Standing::Waiting(unsigned) = network.status(3).standing else { unreachable!() };
-    network.pause(0);
-    network.wait_for(|network| is_voting(network, 3));
-    let cut = network.impose(Rule::partition(3));
-    // The time of one renewal.
-    network.run_for(Duration::from_millis(200));
-    assert!(network.status(3).open_height < unsigned);
-    network.kill(3);
-    network.lift(cut);
-    network.resume(0);
     network.wait_for(|network| {
         assert!(!matches!(network.status(4).standing, Standing::Waiting(_)));
         is_voting(network, 4)
