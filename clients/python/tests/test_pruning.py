@@ -101,7 +101,7 @@ def test_the_command_line_follows_from_now_and_pays_with_no_history(network, cli
 
     rows = (f"{bank.account.hex()},{amount},{name}\n" for amount, name in ((5, "OLD"), (6, "NEW")))
     (tmp_path / "day.csv").write_text("to,amount,reference\n" + "".join(rows))
-    paid = network.run("pay", tmp_path / "day.csv", "--from", payer.directory)
+    paid = network.run("pay", tmp_path / "day.csv", "--from", payer.directory, "--allow-duplicates")
     assert (paid["settled"], paid["earlier"]) == (2, 1)
     # A cursor that exists goes on from where it is.
     assert network.run(*follow, "--from=now")["count"] == 1

@@ -20,12 +20,13 @@ def test_a_remembered_anchor_does_not_vouch_for_a_history_that_lacks_its_checkpo
         for _ in range(2):
             with network.client(checkpoint=checkpoint) as client:
                 client.tip()
-    # Files that are written in place pass for the originals, as after a volume's snapshot.
     for path in list(home.rglob("*")):
         if (old := backup / path.relative_to(home)).is_file():
             path.write_bytes(old.read_bytes())
         elif path.is_file():
             path.unlink()
+    # An operator's false word makes the backup vote again, as a volume's snapshot would.
+    network.run("record", "declare-unused", "--home", home)
     with network.running():
         with network.client(remember=False) as client:
             while client.tip().height <= lost.height:

@@ -18,7 +18,7 @@ impl Governance {
         if let Some(Change::NewAsset(new)) = due.map(Slot::change) { Some(new) } else { None }
     }
 
-    fn place_of(&self, code: AssetCode) -> Option<usize> {
+    pub(crate) fn place_of(&self, code: AssetCode) -> Option<usize> {
         self.assets.iter().position(|terms| terms.is_some_and(|terms| terms.code == code))
     }
 

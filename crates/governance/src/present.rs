@@ -1,7 +1,7 @@
 //! What a proposal would replace, in words, for those who decide on it.
 
-use keyturn_chain::ValidatorId;
 use keyturn_chain::control::{Change, Parameter};
+use keyturn_chain::{AssetCode, ValidatorId};
 
 use crate::Governance;
 
@@ -21,7 +21,21 @@ impl Governance {
             Change::Keys(new) => Vec::from_iter(self.present_member(new.validator)),
             Change::Grants(_) => vec![format!("{} grants are in force", self.grants().size)],
             Change::Parameters(all) => all.iter().map(|one| self.present_value(one)).collect(),
-            Change::SetTimeBack(_) | Change::NameAsset(_) | Change::NewAsset(_) => Vec::new(),
+            Change::NameAsset(terms) => vec![self.present_issuer(terms.code)],
+            Change::SetTimeBack(_) | Change::NewAsset(_) => Vec::new(),
+        }
+    }
+
+    fn present_issuer(&self, code: AssetCode) -> String {
+        match &self.assets[self.place_of(code).unwrap_or(0)] {
+            Some(old) => {
+                format!("the issuer of {} is {}, whom this replaces", old.code, old.issuer)
+            }
+            None => {
+                "the network's first asset has no issuer, and this gives it one, who can create \
+                     that money and suspend its accounts"
+                    .to_owned()
+            }
         }
     }
 

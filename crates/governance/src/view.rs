@@ -110,7 +110,10 @@ impl Governance {
         let next =
             if slot.locked { Committee::clone(self.upcoming()) } else { self.plan(Some(slot)) };
         // A postponement asks everyone to report again. Nobody is to be chased until that is due.
-        let renewing = !self.are_reports_due(slot);
+        // But a candidate's failure has proved the last count wrong.
+        let has_failed =
+            matches!(slot.delay, Some(Delay::Declined { .. } | Delay::NotAccepted { .. }));
+        let renewing = !self.are_reports_due(slot) && !has_failed;
         let ready = next.keyed().filter(|member| {
             let stands = (slot.locked || renewing) && slot.counted.contains(&member.id);
             stands || self.is_ready(slot, member.id, &member.keys)

@@ -9,5 +9,11 @@ fn main() -> std::process::ExitCode {
     #[cfg(target_os = "linux")]
     rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)
         .expect("any process may forbid its own core dumps");
-    keyturn::output::main(keyturn::commands::Command::run)
+    let status = keyturn::output::main(keyturn::commands::Command::run);
+    if keyturn_signer::has_used_a_token() {
+        // All output is flushed, and this way out runs no library's clean-up.
+        let code = (0..=u8::MAX).find(|&code| status == code.into());
+        signal_hook::low_level::exit(code.unwrap_or(1).into());
+    }
+    status
 }

@@ -54,10 +54,15 @@ impl Client {
     }
 
     pub fn keyring_and_doubts(&self) -> Result<(Keyring, Doubts)> {
+        let (keys, doubts) = self.keys_and_doubts()?;
+        Ok((Keyring(keys.into_iter().map(|key| key.secret).collect()), doubts))
+    }
+
+    fn keys_and_doubts(&self) -> Result<(Vec<KeyFile>, Doubts)> {
         let Reply::KeysWithLost(keys, doubts) = self.ask(&Request::ListWithLost)? else {
             return Err(unexpected());
         };
-        Ok((Keyring(self.known(keys).map(|key| key.secret).collect()), doubts))
+        Ok((self.known(keys).collect(), doubts))
     }
 
     fn known(&self, keys: Vec<Listed>) -> impl Iterator<Item = KeyFile> {
@@ -141,11 +146,9 @@ impl KeyStore for Client {
     fn list(&self) -> Result<Vec<KeyFile>> {
         if self.0.credential.role == Role::Node {
             // The signer shows this role all that it has in memory.
-            let Reply::KeysWithLost(mut keys, doubts) = self.ask(&Request::ListWithLost)? else {
-                return Err(unexpected());
-            };
-            keys.retain(|it| !doubts.lost.contains(&it.key.fingerprint()));
-            return Ok(self.known(keys).collect());
+            let (mut keys, doubts) = self.keys_and_doubts()?;
+            keys.retain(|it| !doubts.lost.contains(&it.secret.public().fingerprint()));
+            return Ok(keys);
         }
         let Reply::Keys(keys) = self.ask(&Request::List)? else { return Err(unexpected()) };
         Ok(self.known(keys).collect())
@@ -175,9 +178,8 @@ impl KeyStore for Client {
         }
     }
 
-    /// A key whose file is gone is not listed, but still signs.
-    fn keyring(&self) -> Result<Keyring> {
-        Ok(self.keyring_and_doubts()?.0)
+    fn list_usable(&self) -> Result<Vec<KeyFile>> {
+        Ok(self.keys_and_doubts()?.0)
     }
 }
 

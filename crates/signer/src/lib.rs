@@ -46,4 +46,4 @@ pub use mirror::Mirrored;
 pub use server::Server;
 pub use store::{Erased, KeyStore, local_store, store_of_home};
 pub use tenure::{Restart, Tenure};
-pub use token::{Ownership, TokenSettings, has_known_owner};
+pub use token::{Ownership, TokenSettings, has_known_owner, has_used_a_token};

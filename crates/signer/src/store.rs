@@ -62,9 +62,13 @@ pub trait KeyStore: Send + Sync {
         None
     }
 
-    /// The keys that sign now.
+    /// The keys that sign now, also those that are only in a signer's memory.
+    fn list_usable(&self) -> Result<Vec<KeyFile>> {
+        self.list()
+    }
+
     fn keyring(&self) -> Result<Keyring> {
-        self.stored_keyring()
+        Ok(Keyring(self.list_usable()?.into_iter().map(|key| key.secret).collect()))
     }
 
     /// The keys that will also sign after a restart.

@@ -303,3 +303,15 @@ fn a_bare_quorum_that_adds_weight_is_never_shown_to_lack_approvals() {
     }
     assert_eq!(chain.ending(id), Some(Ending::Activated));
 }
+
+#[test]
+fn no_validator_is_shown_as_ready_after_its_decline_has_postponed_the_change() {
+    let mut chain = chain(120);
+    let (_, at) = chain.nominate_hybrid(Share::DEFAULT_READY);
+    chain.lose_lattice_keys(0..2);
+    chain.run_until(at);
+    for _ in 0..120 {
+        assert!(chain.view().validators[..2].iter().all(|it| !it.ready));
+        chain.run_for(1);
+    }
+}

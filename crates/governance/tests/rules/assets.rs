@@ -55,3 +55,18 @@ fn a_code_and_its_decimals_are_for_good_and_only_an_issuer_can_be_replaced() {
         assert_eq!(chain.propose(0, chain.terms(change.clone())), Err(refusal), "{change:?}");
     }
 }
+
+#[test]
+fn approvers_are_told_whose_money_gets_an_issuer_and_whom_that_replaces() {
+    let mut chain = Chain::new(4);
+    enact(&mut chain, Change::Version(ProtocolVersion::V5));
+    let replaced = format!("the issuer of EUR is {}", AccountId([1; 32]));
+    for (issuer, words) in [(1, "the network's first asset has no issuer"), (2, &replaced)] {
+        let id = chain.pass(chain.terms(name("EUR", 2, issuer)));
+        let present = chain.view().pending.unwrap().terms.present.concat();
+        assert!(present.contains(words), "{present}");
+        while chain.ending(id).is_none() {
+            chain.run_for(1);
+        }
+    }
+}

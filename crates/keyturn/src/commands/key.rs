@@ -164,6 +164,7 @@ impl Enrol {
         let awaited = if self.wait { "the key to enter the committee" } else { "the commit" };
         let keys = self.homes.each(awaited, async |operator_client| {
             let (file, outcome) = step(operator_client, self.scheme).await?;
+            operator_client.require_to_last(&file, outcome.height).await?;
             if self.wait {
                 progress(format_args!(
                     "{} is registered. If this wait ends early, `keyturn key register --wait` takes it up again",

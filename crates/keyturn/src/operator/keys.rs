@@ -1,6 +1,9 @@
 //! The life of a validator's keys: registration, rotation and replacement.
 
-use keyturn_chain::control::view::{GovernanceView, KeyState, KeyView};
+use keyturn_chain::Height;
+use keyturn_chain::control::view::{
+    GovernanceView, KeyState, KeyView, PendingView, Stage, ValidatorView,
+};
 use keyturn_chain::control::{Refusal, Replacement};
 use keyturn_crypto::{Keyring, PublicKey, Scheme, Signer, Suite};
 use keyturn_node::home::KeyFile;
@@ -12,6 +15,8 @@ use crate::failure::{BAD_INPUT, Result, WithCode, failure};
 
 /// More than a node that has its keys takes to vote, even just after a restart.
 const VOTES_WITHIN_BLOCKS: u64 = 20;
+
+const NOT_REGISTERED: &str = "the key is no longer registered";
 
 impl OperatorClient {
     /// Registers a new key of `scheme`, unless one that this home holds is registered.
@@ -90,11 +95,31 @@ impl OperatorClient {
         sent
     }
 
+    /// Fails if the pending proposal would erase the key that was registered by the height `since`.
+    /// A registration
+    /// is still worth making then, since it counts if that proposal is postponed or cancelled.
+    pub async fn require_to_last(&self, file: &KeyFile, since: Height) -> Result<()> {
+        let view = self.link.watch(|view| Ok((view.height >= since).then(|| view.clone()))).await?;
+        let own = self.standing(&view)?;
+        if self.state(&view, file).is_none() {
+            return Err(failure(REFUSED, NOT_REGISTERED));
+        }
+        let Some(pending) = view.pending.as_ref().filter(|it| erases_keys(&view, it, own)) else {
+            return Ok(());
+        };
+        let cause = format!(
+            "the key is registered, but the proposal {} erases it if it activates at height {}. Have \
+             it cancelled, or else ask for a grant of new keys afterwards",
+            pending.terms.proposal, pending.terms.activation_height
+        );
+        Err(failure(REFUSED, cause))
+    }
+
     /// Waits until the committee holds `file`'s key, and the validator's own node votes with it.
     pub async fn until_active(&self, file: &KeyFile) -> Result<()> {
         let is_active = |view: &GovernanceView| match self.state(view, file) {
             Some(state) => Ok((state == KeyState::Active).then_some(view.height)),
-            None => Err(failure(REFUSED, "the key is no longer registered")),
+            None => Err(failure(REFUSED, NOT_REGISTERED)),
         };
         let since = self.link.watch(is_active).await?;
         // A late key enters the committee with no report that its node can use it.
@@ -199,6 +224,26 @@ impl OperatorClient {
     pub(super) fn registration(&self, view: &GovernanceView, key: &PublicKey) -> Option<KeyState> {
         view.validator(self.validator)?.state_of(key).filter(|state| *state != KeyState::Proposed)
     }
+}
+
+/// Whether the committee that `pending` plans has no keys for `own`, and no registration can mend that.
+fn erases_keys(view: &GovernanceView, pending: &PendingView, own: &ValidatorView) -> bool {
+    let lagging = pending.not_ready.iter().find(|it| it.validator == own.validator);
+    let (Some(lagging), Some(parameters), false) = (lagging, &view.parameters, own.registered)
+    else {
+        return false;
+    };
+    let mut schemes = pending.terms.suite.schemes().iter();
+    let is_locked = pending.state == Stage::Locked;
+    if own.keyed {
+        let is_whole = schemes.all(|scheme| own.keys.iter().any(|key| key.scheme == *scheme));
+        return is_locked && is_whole && !lagging.done;
+    }
+    let ends_window =
+        parameters.late_keys_until.is_none_or(|end| end <= pending.terms.activation_height);
+    // A late validator can register no key of a further scheme.
+    let comes_first = pending.cut_off <= view.next_cut_off;
+    ends_window && (is_locked || (comes_first && schemes.any(|it| !view.suite.contains(*it))))
 }
 
 /// The chain takes a key of a scheme that cannot vote, and its operator would count on that key.

@@ -1,6 +1,7 @@
 // A PKCS#11 module that passes calls on to $REAL_TOKEN, and fails as the file $TOKEN_FAULT says:
 //   away    signs nothing, even after that, until the library is finalized
 //   close   closes the session once, as a network HSM does after a dropped link
+//   exit    crashes in its clean-up
 //   fail    signs nothing
 //   flip    gives signatures with a wrong bit
 //   half    lists objects in order of class, and destroys only one until the library is loaded anew
@@ -101,6 +102,10 @@ static ulong destroy(ulong session, ulong object) {
   static int count;
   if (is_fault("half") && count++) return DEVICE_ERROR;
   return ((ulong (*)(ulong, ulong))real->functions[DESTROY])(session, object);
+}
+
+__attribute__((destructor)) static void clean_up(void) {
+  if (is_fault("exit")) abort();
 }
 
 ulong C_GetFunctionList(void **list) {

@@ -139,3 +139,24 @@ fn no_money_is_sent_to_a_blank_key_even_where_the_chain_would_take_it() {
         assert!(message.contains("anyone can sign"), "{message}");
     }
 }
+
+#[test]
+#[cfg(feature = "protocol-2")]
+fn a_late_key_that_the_pending_proposal_erases_is_no_success() {
+    use crate::operators::{activation, homes, pass};
+
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { epoch_blocks: Some(60), ..quick(4) });
+    sandbox.ok(&format!("key register {} --scheme ml-dsa-65", homes(0..3)));
+    activation(&sandbox, &net, &pass(&sandbox, 0..3, "--suite hybrid --min-ready 0.7"));
+    let drop = pass(&sandbox, 0..3, "--suite lattice --min-ready 0.7");
+    until("it locks in", || {
+        let view = get(&net, 0, "/v1/schedule");
+        view["pending"]["state"] == "locked" || view["suite"] == "ml-dsa-65"
+    });
+    let late = format!("key register --home net/node3 --scheme ml-dsa-65 --node {}", api(&net, 0));
+    let (status, said) = sandbox.run(&late);
+    activation(&sandbox, &net, &drop);
+    assert_eq!(get(&net, 0, "/v1/schedule")["validators"][3]["keys"], json!([]));
+    assert_eq!(status, 1, "{said}");
+}

@@ -491,3 +491,18 @@ fn a_wrong_pin_shuts_nobody_out_where_its_refusal_cannot_be_noted() {
     fs::write(sandbox.path("pin"), PIN).unwrap();
     token.make("account new other");
 }
+
+#[test]
+#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
+fn the_clean_up_of_a_tokens_library_does_not_change_a_payments_exit_status() {
+    let sandbox = Sandbox::new();
+    let (_net, token) = (sandbox.network(&quick(1)), Token::new(&sandbox));
+    token.make("account new bank --suite classical");
+    sandbox.ok("account open bank --from test:0 --amount 10");
+    token.set_fault("exit");
+    for (amount, status) in [(1, 0), (99, 1)] {
+        let pay =
+            format!("transfer --from bank --to test:1 --amount {amount} --reference r{amount}");
+        assert_eq!(token.keyturn(&pay).output().unwrap().status.code(), Some(status));
+    }
+}

@@ -74,11 +74,16 @@ impl Server {
         // First, so that a wrong module, label or PIN leaves nothing behind.
         token.map(|token| Token::open(token, dir, None)).transpose()?;
         files::create_directory(dir, 0o700)?;
-        token.map(|token| token.create(dir)).transpose()?;
-        Credential::create(dir, Role::Node, address)?;
-        Credential::create(dir, Role::Operator, address)?;
-        Guard::init(dir, Coverage::SinceMade)?;
-        Fingerprints::of(dir, &[])?.write(dir)
+        let create = || {
+            token.map(|token| token.create(dir)).transpose()?;
+            roles.iter().try_for_each(|&role| Credential::create(dir, role, address))?;
+            Guard::init(dir, Coverage::SinceMade)?;
+            Fingerprints::of(dir, &[])?.write(dir)
+        };
+        // None of these was there before, and any would make a repeat take this for a signer.
+        let made = [roles.map(|role| role.file_in(dir)), Mirrored::paths(dir)].concat();
+        let made = made.into_iter().chain(token.map(|_| TokenSettings::path(dir)));
+        create().inspect_err(|_| made.for_each(|path| _ = std::fs::remove_file(path)))
     }
 
     pub fn open(dir: &Path) -> Result<Self> {
@@ -239,7 +244,10 @@ impl Server {
             Request::Import(scheme, seed) => self.import(role, scheme, &seed),
             Request::ImportLong(scheme, seed) => self.import(role, scheme, &seed),
             Request::Erase(key) => self.change_keys(role, |store| {
-                let erased = store.erase(&self.find(key)?)?;
+                let found = self.find(key)?;
+                let is_stored =
+                    store.list()?.iter().any(|it| it.secret.public() == found.secret.public());
+                let erased = if is_stored { store.erase(&found)? } else { Erased::Wholly };
                 self.keys.write().retain(|it| it.secret.public().fingerprint() != key);
                 Ok(match erased {
                     Erased::Wholly => Reply::Erased,

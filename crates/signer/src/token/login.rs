@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -21,6 +22,14 @@ const TURN_PATIENCE: Duration = Duration::from_secs(30);
 /// A library that has done nothing but fail for this long is initialized again.
 const FAILURE_PATIENCE: Duration = Duration::from_millis(500);
 
+static HAS_LOADED_A_LIBRARY: AtomicBool = AtomicBool::new(false);
+
+/// Whether this process has used a token. Its library's clean-up at exit can then crash, if a thread
+/// that has called it is ending too.
+pub fn has_used_a_token() -> bool {
+    HAS_LOADED_A_LIBRARY.load(Relaxed)
+}
+
 pub struct Login {
     library: Pkcs11,
     settings: TokenSettings,
@@ -38,6 +47,7 @@ impl Login {
     /// Logs in, with the environment's passphrase as the user's PIN.
     pub fn new(settings: &TokenSettings, refusal_note: Option<PathBuf>) -> Result<Self> {
         let module = &settings.module;
+        HAS_LOADED_A_LIBRARY.store(true, Relaxed);
         let library =
             Pkcs11::new(module).with_context(|| format!("cannot load {}", module.display()))?;
         let (settings, handles) = (settings.clone(), HashMap::new());
