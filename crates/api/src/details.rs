@@ -7,10 +7,10 @@ use utoipa::ToSchema;
 /// Each field is left out if the order has none.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DetailsRecord {
-    /// The payer's memo as text. Bytes that are not UTF-8 show as U+FFFD.
+    /// The payer's memo as text. A zero byte, and bytes that are not UTF-8, show as U+FFFD.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub memo: Option<String>,
-    /// The memo's bytes, if they are not UTF-8.
+    /// The memo's bytes, if `memo` does not show them exactly.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub memo_hex: Option<String>,
     /// When a dated account's payment was created, in milliseconds since 1970.
@@ -21,9 +21,11 @@ pub struct DetailsRecord {
 impl From<&Details> for DetailsRecord {
     fn from(Details { created, memo }: &Details) -> Self {
         let bytes = memo.as_bytes();
+        // Databases refuse text with a zero byte, so a stranger could stop a bank's booking with one.
+        let text = String::from_utf8_lossy(bytes).replace('\0', "\u{fffd}");
         Self {
-            memo: (!memo.is_empty()).then(|| String::from_utf8_lossy(bytes).into_owned()),
-            memo_hex: str::from_utf8(bytes).is_err().then(|| hex::encode(bytes)),
+            memo_hex: (text.as_bytes() != bytes).then(|| hex::encode(bytes)),
+            memo: (!memo.is_empty()).then_some(text),
             created: *created,
         }
     }

@@ -282,11 +282,15 @@ fn protected(real: &Path) -> Option<String> {
     let length = real.metadata().ok().filter(Metadata::is_file)?.len();
     let mut head = Vec::new();
     File::open(real).and_then(|file| file.take(256).read_to_end(&mut head)).ok()?;
+    let is_der = is_der_sequence(&head, length);
     let head = String::from_utf8_lossy(&head);
-    let is_json = head.starts_with('{') && length < MAX_KNOWN_BYTES;
+    let text = head.trim_start_matches('\u{feff}').trim_start();
+    let is_json = (text.is_empty() || text.starts_with('{')) && length < MAX_KNOWN_BYTES;
     let passphrase = std::env::var_os(PASSPHRASE_FILE_VARIABLE);
     let what = if head.contains("PRIVATE KEY-----") || real.ends_with("test-accounts.json") {
         "a private key"
+    } else if is_der {
+        "in DER, as a key may be"
     } else if passphrase.is_some_and(|file| is_same_path(file.as_ref(), real)) {
         "the passphrase"
     } else if head.starts_with("SQLite format 3") {
@@ -303,6 +307,16 @@ fn protected(real: &Path) -> Option<String> {
         return None;
     };
     Some(what.to_owned())
+}
+
+/// Whether a file is one ASN.1 sequence, as every key in PKCS#8 is, encrypted or not.
+fn is_der_sequence(head: &[u8], length: u64) -> bool {
+    match *head {
+        [0x30, 0x82, high, low, ..] => length == 4 + u64::from(u16::from_be_bytes([high, low])),
+        [0x30, 0x81, inner, ..] => length == 3 + u64::from(inner),
+        [0x30, inner, 0x02, ..] => length == 2 + u64::from(inner),
+        _ => false,
+    }
 }
 
 /// Whether the entry `name` belongs to a wallet, a node or a signer in `directory`.

@@ -67,7 +67,7 @@ pub struct Period {
 pub struct Heights {
     pub from: Height,
     pub to: Height,
-    /// False if a date was given, and later blocks may still fall on it.
+    /// False if later blocks may still fall in the period.
     pub is_closed: bool,
 }
 
@@ -86,7 +86,7 @@ impl Period {
         let starts_at_date = matches!(self.from, End::Date(_));
         let (to, is_closed) = match self.to {
             // With no end given, the period runs on.
-            None => (tip, !starts_at_date),
+            None => (tip, false),
             Some(End::Height(to)) => (to, true),
             Some(End::Date(last)) => {
                 let end_ms = last.millis(&self.zone)?.end;

@@ -15,11 +15,37 @@ const MANY_HANDOVERS: usize = 100;
 /// Leaves room for the rest of a file within what a verifier reads.
 const MAX_HANDOVER_BYTES: u64 = files::MAX_BYTES - (16 << 20);
 
+/// Where a file's handovers begin.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Start {
+    Genesis,
+    Checkpoint,
+}
+
 impl Light {
     /// A file that proves `subject` offline. At or below the checkpoint that is by hashes alone.
     /// Above it, the file has the handovers from the checkpoint's committee on, or with no
     /// checkpoint those since genesis.
     pub async fn prove(&self, subject: Subject) -> Result<ProofFile> {
+        self.prove_from(Start::Checkpoint, subject).await
+    }
+
+    /// As [`Self::prove`], for a verifier who may have an earlier checkpoint, or none. The file has the
+    /// handovers since genesis, unless those are many.
+    pub async fn prove_to_anyone(&self, subject: Subject) -> Result<ProofFile> {
+        let are_few = (self.schedule().newest().number as usize) < MANY_HANDOVERS;
+        match self
+            .prove_from(if are_few { Start::Genesis } else { Start::Checkpoint }, subject.clone())
+            .await
+        {
+            Err(error) if error == Error::ProofTooLong || error.is_absent() => {
+                self.prove(subject).await
+            }
+            proved => proved,
+        }
+    }
+
+    async fn prove_from(&self, start: Start, subject: Subject) -> Result<ProofFile> {
         subject.check()?;
         let height = subject.header().height;
         if self.header(height).await? != *subject.header() {
@@ -31,7 +57,8 @@ impl Light {
         };
         let (subject, checkpoint_header) = (&subject, checkpoint_header.as_ref());
         self.read_known(async |node| {
-            let file = self.unverified_file(&node, subject.clone(), checkpoint_header).await?;
+            let file =
+                self.unverified_file(&node, start, subject.clone(), checkpoint_header).await?;
             let mut trust = Trust::new(self.genesis(), self.checkpoint())?;
             let checked = off_thread(move || file.verify(&mut trust).map(|_| file)).await;
             checked.map_err(|distrust| {
@@ -45,6 +72,7 @@ impl Light {
     async fn unverified_file(
         &self,
         node: &Node,
+        start: Start,
         subject: Subject,
         checkpoint: Option<&Header>,
     ) -> Result<ProofFile> {
@@ -63,7 +91,7 @@ impl Light {
                     Some((_, support)) => support,
                     None => node.evidence(height).await?.into_support().1,
                 };
-                let first = match checkpoint {
+                let first = match checkpoint.filter(|_| start == Start::Checkpoint) {
                     Some(checkpoint) => self.committee_after(node, checkpoint.height).await?,
                     None => 0,
                 };
@@ -72,7 +100,8 @@ impl Light {
                 (support, handovers, checkpoint.cloned())
             }
         };
-        Ok(ProofFile { network, subject, support, handovers, checkpoint_header }.shortened())
+        let file = ProofFile { network, subject, support, handovers, checkpoint_header };
+        Ok(if start == Start::Checkpoint { file.shortened() } else { file })
     }
 
     /// The number of the committee of the block after `height`. If `node` cannot say, it is a bound

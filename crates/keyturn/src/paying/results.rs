@@ -4,6 +4,7 @@ use std::path::Path;
 
 use keyturn_chain::{CheckpointStatus, Reason};
 use keyturn_client::Light;
+use keyturn_crypto::Hash;
 use keyturn_payments::csv::write_results;
 use keyturn_payments::{Run, Sending, format_time};
 use serde_json::{Value, json};
@@ -22,13 +23,15 @@ pub const LISTED_ROWS: usize = 20;
 pub struct Results {
     run: Run,
     file: Option<Destination>,
+    /// Known once the run has begun.
+    network: Hash,
 }
 
 impl Results {
     /// `path` is the file for the outcomes, which must not be `input`.
     pub fn new(run: Run, input: &Path, path: Option<&Path>) -> Result<Self> {
         let file = Destination::optional(path)?.map(|it| it.apart_from(input)).transpose()?;
-        Ok(Self { run, file })
+        Ok(Self { run, file, network: Hash::default() })
     }
 
     /// Sends what is left, unless the forecast stops it. The file is written also if the run is cut short.
@@ -39,6 +42,7 @@ impl Results {
     ) -> Result<Report> {
         let notify = &notices(source);
         let work = async |light: Light| {
+            self.network = light.network();
             if self.run.look_up(&light, notify).await? {
                 let sending = sending(&light).await?;
                 // A kill must not leave an earlier run's word that a row was not sent.
@@ -60,7 +64,7 @@ impl Results {
 
     fn write(&self, to: &Destination) -> Result<()> {
         let replaced = to.is_existing_file().then(|| to.path());
-        to.blame(write_results(&self.run, to.start()?, replaced))?.finish()
+        to.blame(write_results(&self.run, self.network, to.start()?, replaced))?.finish()
     }
 
     /// A line for each of the first rows that failed for a cause of their own, and counts of the rest.

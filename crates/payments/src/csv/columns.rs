@@ -63,6 +63,7 @@ impl Column {
             "name" | "note" | "description" => Self::Text,
             "outcome" if is_results => Self::Outcome,
             "line" | "reason" | "height" | "id" | "earlier" | "time" | "unpaid_through"
+            | "network"
                 if is_results =>
             {
                 Self::Text

@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use keyturn_chain::{AccountId, Amount, Reference};
+use keyturn_crypto::Hash;
 use serde_json::Value;
 
 use super::table;
@@ -28,17 +29,24 @@ const COLUMNS: &[&str] = &[
     "unpaid_through",
     "memo",
     "created",
+    "network",
 ];
 const DETAILS: [&str; 2] = ["memo", "created"];
-const KEPT_COLUMNS: [&str; 5] = ["id", "outcome", "reason", "height", "time"];
+const KEPT_COLUMNS: [&str; 6] = ["id", "outcome", "reason", "height", "time", "network"];
 
 /// Writes each row's outcome. It keeps those that only the file `replaced` knows, since no run can
 /// learn them again once nodes have pruned their blocks (journal/bugs/results-lost-their-outcomes.md).
-pub fn write_results<W: Write>(run: &Run, to: W, replaced: Option<&Path>) -> io::Result<W> {
-    let kept = LazyCell::new(|| replaced.map(|file| Kept::read(file, run.sender())));
+pub fn write_results<W: Write>(
+    run: &Run,
+    network: Hash,
+    to: W,
+    replaced: Option<&Path>,
+) -> io::Result<W> {
+    let kept = LazyCell::new(|| replaced.map(|file| Kept::read(file, network, run.sender())));
     let mut file = table::Writer::new(to, COLUMNS)?;
     for place in 0..run.payroll().rows.len() {
         let mut row = run.row(place);
+        row["network"] = network.to_string().into();
         for column in ["time", "created"] {
             row[column] = row[column].as_u64().map(format_time).into();
         }
@@ -48,9 +56,14 @@ pub fn write_results<W: Write>(run: &Run, to: W, replaced: Option<&Path>) -> io:
         }
         if row["time"].is_null() && row["unpaid_through"].is_null() {
             let Row { reference, to, amount, .. } = &run.payroll().rows[place];
-            let details = DETAILS.map(|it| row[it].as_str().unwrap_or_default());
-            let payment =
-                (run.sender(), reference.reference(), *to, amount.0, details.map(unmarked));
+            let details = DETAILS.map(|it| table::escaped(row[it].as_str().unwrap_or_default()));
+            let payment = (
+                run.sender(),
+                reference.reference(),
+                *to,
+                amount.0,
+                details.map(|it| unmarked(&it)),
+            );
             kept.iter().for_each(|kept| kept.complete(&payment, &mut row));
         }
         file.write(&row)?;
@@ -62,15 +75,16 @@ pub fn write_results<W: Write>(run: &Run, to: W, replaced: Option<&Path>) -> io:
 type Payment = (AccountId, Reference, AccountId, u64, [Box<str>; DETAILS.len()]);
 
 pub(super) fn unmarked(cell: &str) -> Box<str> {
-    cell.strip_prefix('\'').unwrap_or(cell).trim().into()
+    table::without_inner_marks(cell.strip_prefix('\'').unwrap_or(cell)).trim().into()
 }
 
 /// The cells of each row that has an id, which only a proved outcome gives it.
 struct Kept(HashMap<Payment, [Box<str>; KEPT_COLUMNS.len()]>);
 
 impl Kept {
-    /// It is empty unless `file` holds results.
-    fn read(file: &Path, sender: AccountId) -> Self {
+    /// It is empty unless `file` holds results of `network`. Those of release 0.4.0 and before
+    /// name no network, and a row that is kept from them goes on naming none.
+    fn read(file: &Path, network: Hash, sender: AccountId) -> Self {
         let columns = table::Columns { required: &["id", "outcome"], quantity: None };
         let rows = table::read(file, columns, |row| {
             let (from, Amount(amount)) =
@@ -78,7 +92,8 @@ impl Kept {
             let details = DETAILS.map(|it| unmarked(row.text(it)));
             let payment = (from, row.get("reference_hex")?, row.get("to")?, amount, details);
             let cells = KEPT_COLUMNS.map(|column| row.text(column).into());
-            Ok((!row.text("id").is_empty()).then_some((payment, cells)))
+            let is_own = row.optional::<Hash>("network")?.is_none_or(|it| it == network);
+            Ok((is_own && !row.text("id").is_empty()).then_some((payment, cells)))
         });
         Self(rows.into_iter().flatten().flatten().collect())
     }

@@ -248,6 +248,19 @@ fn supply(source: &Source) -> Result<Report> {
         text,
         "{classical} of {total} ({percent:.1}%) rests on classical keys at height {height}"
     )?;
+    if supply.assets.len() > 1 {
+        text += "Those balances are of the first asset alone.\n";
+    }
+    for AssetRecord { code, supply, suites, .. } in supply.assets.iter().skip(1) {
+        let code = code.as_ref().map_or("", |it| it.as_str());
+        writeln!(text, "{:<28} {:>12} {:>22}", "keys", "accounts", format!("balance in {code}"))?;
+        for it in suites {
+            writeln!(text, "{:<28} {:>12} {:>22}", it.suite, it.accounts, it.balance)?;
+        }
+        let weak = suites.iter().filter(|it| it.suite.strength() == 0);
+        let weak = weak.map(|it| it.balance.0).fold(0, u64::saturating_add);
+        writeln!(text, "{weak} of {code}'s {supply} rests on classical keys")?;
+    }
     if !retired.is_empty() {
         let weak = Exposure::with_a_holder(&supply, |suite| suite.strength_without(&retired) == 0);
         writeln!(text, "A holder has only classical or retired keys in {weak}")?;

@@ -35,6 +35,21 @@ pub fn balance(gateway: &Gateway) -> u64 {
 }
 
 #[test]
+fn the_supply_shows_each_assets_classical_money() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    sandbox.ok("account new mint --asset USD --suite classical");
+    activation(
+        &sandbox,
+        &net,
+        &pass(&sandbox, 0..1, "--asset USD --decimals 2 --issuer mint --new"),
+    );
+    sandbox.ok("account issue --from mint --amount 900 --reference first");
+    let text = shell(&sandbox, "keyturn account supply");
+    assert!(text.contains("900 of USD's 900 rests on classical keys"), "{text}");
+}
+
+#[test]
 fn each_order_of_an_issuer_takes_effect_once() {
     let sandbox = Sandbox::new();
     let _net = with_issuer(&sandbox);

@@ -250,3 +250,11 @@ fn a_resend_signs_no_cancellation_again() {
         [(); 2].map(|()| (statuses(&gateway, &faulty), gateway.metric("bulks_total")));
     assert_eq!((first.0.matches("RJCT AM12").count(), &first), (100, &second));
 }
+
+#[test]
+fn a_statement_with_no_end_is_open() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let gateway = Gateway::start(&sandbox, "--from bank");
+    let closed = |query| gateway.read(&format!("/v1/statement?{query}"))["closed"].take();
+    assert_eq!(["", "from=1", "to=1"].map(closed), [false, false, true]);
+}

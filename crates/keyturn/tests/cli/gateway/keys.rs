@@ -37,6 +37,22 @@ fn pay_through_all_changes(sandbox: &Sandbox, new: &str, keyturn: impl Fn(&str) 
 }
 
 #[test]
+fn a_receipt_convinces_a_payee_who_lacks_the_gateways_checkpoint() {
+    let (sandbox, net) = with_bank(&quick(1));
+    for suite in ["hybrid", "lattice"] {
+        sandbox.ok(&format!("localnet migrate --dir net --suite {suite}"));
+    }
+    crate::support::wait_blocks(&net, 0, 3);
+    sandbox.ok("checkpoint take --min-nodes 1 --out late");
+    let gateway = Gateway::start(&sandbox, "--from bank --checkpoint late");
+    ok(gateway.pay(&orders(&sandbox)("rent", 1)));
+    gateway.save_receipt(&sandbox, "/v1/payments/rent/receipt");
+    for options in ["", "--checkpoint late"] {
+        sandbox.ok(&format!("receipt verify proof {options}"));
+    }
+}
+
+#[test]
 fn a_gateway_with_key_files_pays_through_two_rekeys_and_both_migrations() {
     let sandbox = Sandbox::new();
     let _net = sandbox.network(&quick(4));

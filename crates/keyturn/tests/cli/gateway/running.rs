@@ -60,6 +60,15 @@ fn in_a_halt_it_is_not_ready_and_a_stop_waits_for_the_payment_that_it_has_taken(
 }
 
 #[test]
+fn a_memo_shows_no_zero_byte() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let gateway = Gateway::start(&sandbox, "--from bank");
+    ok(gateway.pay(&super::with(&orders(&sandbox)("rent", 1), "memo", "a\0b")));
+    let entry = gateway.read("/v1/statement")["entries"][1].take();
+    assert_eq!([&entry["memo"], &entry["memo_hex"]], ["a\u{fffd}b", "610062"]);
+}
+
+#[test]
 fn a_hangup_does_not_stop_a_gateway() {
     let (sandbox, _net) = with_bank(&quick(1));
     let (gateway, order) = (Gateway::start(&sandbox, "--from bank"), orders(&sandbox));

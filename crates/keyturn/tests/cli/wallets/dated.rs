@@ -65,7 +65,7 @@ fn a_file_with_memos_and_creation_times_is_paid_once_and_so_are_its_results_and_
         format!("reference,to,amount,created,memo\nA,TO,1,{now},=1+1\nB,TO,2,{now},'Café'\n");
     write(&sandbox, &rows);
     sandbox.ok("pay day.csv --from bank --public-memos --results out.csv");
-    assert!(shell(&sandbox, "cat out.csv").contains(&format!(",'=1+1,{now}\n")));
+    assert!(shell(&sandbox, "cat out.csv").contains(&format!(",'=1+1,{now},")));
     assert_eq!(sandbox.ok("pay out.csv --from bank")["earlier"], 2);
 
     write(&sandbox, &format!("{rows}C,TO,4,{now},rent\n"));

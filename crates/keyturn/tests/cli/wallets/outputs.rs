@@ -7,6 +7,17 @@ use crate::paying::write_payments;
 use crate::support::quick;
 
 #[test]
+fn no_output_replaces_a_genesis_or_a_key_however_it_was_saved() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let genesis = std::fs::read(sandbox.path("net/genesis.json")).unwrap();
+    let der = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+    for parts in [["\u{feff}".as_bytes(), &genesis], [b"\r\n", &genesis], [der, &[7; 32]]] {
+        std::fs::write(sandbox.path("kept"), parts.concat()).unwrap();
+        sandbox.fails("bad_input", "account statement bank --csv kept");
+    }
+}
+
+#[test]
 fn no_output_replaces_a_key_or_a_file_of_a_wallet_or_a_home() {
     let (sandbox, _net) = with_bank(&quick(1));
     write_payments(&sandbox, 1);

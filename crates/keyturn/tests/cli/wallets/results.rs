@@ -69,3 +69,20 @@ fn a_kill_leaves_no_results_that_call_a_sent_row_not_sent() {
     run.wait().unwrap();
     assert!(shell(&sandbox, "cat out.csv").contains(",unknown,run the same command again,"));
 }
+
+#[test]
+fn results_keep_no_outcome_of_another_network() {
+    let (rehearsal, _net) = with_bank(&quick(1));
+    write(&rehearsal, "to,amount,reference\nTO,900,A\n");
+    rehearsal.ok("pay day.csv --from bank --results out.csv");
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    shell(&rehearsal, &format!("cp -a bank day.csv out.csv {}", sandbox.path("").display()));
+    sandbox.ok("account open bank --from test:0 --amount 10");
+    sandbox.ok("transfer --from bank --to test:1 --amount 1");
+    let pruned = Relay::new(api(&net, 0), "statement", Fault::Refuse(ErrorCode::Pruned));
+    let (_, report) =
+        sandbox.run(&format!("pay day.csv --from bank --results out.csv --node {}", pruned.url));
+    assert_eq!(report["unpaid"][0]["outcome"], "unknown", "{report}");
+    assert!(!shell(&sandbox, "cat out.csv").contains("settled"));
+}

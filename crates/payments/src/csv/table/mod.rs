@@ -22,7 +22,7 @@ use keyturn_files::{FileError, files};
 
 pub(crate) use self::layout::Table;
 pub use self::write::Writer;
-pub(crate) use self::write::{FORMULA_STARTS, unescaped};
+pub(crate) use self::write::{FORMULA_STARTS, escaped, unescaped, without_inner_marks};
 use crate::{Error, Result};
 
 const DELIMITERS: [u8; 3] = *b",;\t";
