@@ -13,4 +13,4 @@ While one node was silent, those that had said `catching_up` were not asked agai
 
 **Costs.** Those reads take one more round trip. In a halt they fail with `stalled` after 10 s, as a balance does. A node that stays busy delays a read by up to 1 s.
 
-**Tests.** `a_node_that_is_behind_does_not_call_an_ended_hold_held`, `one_busy_answer_does_not_let_an_old_state_win_and_a_fetched_receipt_rules_that_out` and `a_node_that_was_catching_up_is_asked_again_while_another_is_silent`.
+**Tests.** `a_slow_clock_does_not_take_a_liars_old_state_in_a_halt`, `a_node_that_is_behind_does_not_call_an_ended_hold_held`, `one_busy_answer_does_not_let_an_old_state_win_and_a_fetched_receipt_rules_that_out` and `a_node_that_was_catching_up_is_asked_again_while_another_is_silent`.

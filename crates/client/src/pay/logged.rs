@@ -1,12 +1,13 @@
 //! What a run learns from protocol version 5 on. The chain then refuses a repeat, so these look-ups
 //! only say what has happened, and no signature waits for them (journal/paying-without-state.md).
 
-use keyturn_chain::{Account, AccountId, AccountKind, Action, Height, Reference};
+use keyturn_chain::{Account, AccountId, AccountKind, Action, Floor, Height, Reference};
 use keyturn_crypto::Rule;
 
 use super::tally::Tally;
 use super::{Paid, Payment};
 use crate::fate::{Inquiry, Proof, Sought};
+use crate::log::Sender;
 use crate::record::Sent;
 use crate::reference::{KEPT_FOR_TERMS, is_of_terms};
 use crate::{Dating, Error, Light, Result};
@@ -73,9 +74,28 @@ impl Tally<'_> {
         self.state.as_ref().is_some_and(|state| state.log_since <= height)
     }
 
-    /// As [`Light::require_fit`].
-    pub fn require_fit(&self) -> Result<()> {
-        require_fit(self.state.as_ref().map(|it| it.account.standing.kind()), self.payments.list)
+    /// As [`Light::require_fit`]. But setting the blocks' time back can leave a dated account's floor above
+    /// every time that a block takes. It then makes lasting payments, and may repeat those for ever.
+    pub async fn require_fit(&self) -> Result<()> {
+        let (light, list) = (self.light, self.payments.list);
+        let strict = require_fit(self.state.as_ref().map(|it| it.account.standing.kind()), list);
+        let floor = self.state.as_ref().and_then(Sender::floor).filter(|_| strict.is_err());
+        let Some(floor) = floor else { return strict };
+        let was_set_back =
+            light.schedule().newest().lineage().is_some_and(|it| !it.time_set_backs.is_empty());
+        if !was_set_back || require_fit(Some(AccountKind::Lasting), list).is_err() {
+            return strict;
+        }
+        let ahead = Floor::most_ahead_ms(
+            light.genesis().window_blocks,
+            light.block_time().as_millis() as u32,
+        );
+        let mut is_fit = light.newest().is_some_and(|block| floor >= block.time_ms + ahead);
+        if !is_fit {
+            let references = Vec::from_iter(list.iter().map(|it| it.reference));
+            light.log_entries(self.sender, &references, |_| is_fit = true).await?;
+        }
+        if is_fit { Ok(()) } else { strict }
     }
 
     /// Finds the outcomes that the open payments have had under protocol version 5.

@@ -40,7 +40,7 @@ impl NextPayment {
         let payments = Payments { list: std::slice::from_ref(payment), former: &[], search: None };
         let mut tally = Tally::new(&self.light, self.payer.account, payments);
         tally.learn_state().await?;
-        tally.require_fit()
+        tally.require_fit().await
     }
 
     /// As [`Light::require_unquoted`], for a payment whose reference is that of `text`.

@@ -212,7 +212,7 @@ impl<'a> Tally<'a> {
     /// A reference that has just been drawn needs no search.
     pub async fn skip_search(&mut self, _: Drawn, through: Height) -> Result<Unused> {
         self.learn_state().await?;
-        self.require_fit()?;
+        self.require_fit().await?;
         Ok(Unused { through })
     }
 
@@ -240,7 +240,7 @@ impl<'a> Tally<'a> {
             self.learn_state().await?;
         }
         if !self.is_fit {
-            self.require_fit()?;
+            self.require_fit().await?;
         }
         if let Some(state) = &self.state {
             through = through.max(state.height);

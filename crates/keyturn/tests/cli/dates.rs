@@ -130,3 +130,38 @@ fn statements_by_date_list_each_payment_once_after_the_time_was_set_back() {
     sandbox
         .ok(&format!("audit --genesis net/genesis.json --node {} --depth transfers", api(&net, 0)));
 }
+
+#[test]
+fn a_dated_account_whose_floor_is_left_in_the_future_pays_with_no_creation_time() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.stopped_network(&crate::paying::short_window(1));
+    with_clock(&sandbox, "+30d", "localnet up --dir net");
+    sandbox.ok("account new bank --suite classical --dated");
+    let ahead = sandbox.ok("account open bank --from test:0 --amount 9")["time"].as_u64().unwrap();
+    let pay = "transfer --from bank --to test:1 --amount 1 --reference";
+    sandbox.ok(&format!("{pay} ahead --created {}", format_time(ahead)));
+    sandbox.fails("bad_input", &format!("{pay} later"));
+    net.stop(&net.all()).unwrap();
+    block_on(net.up()).unwrap();
+    pass(&sandbox, 0..1, "--set-time-back");
+    until("the time is back", || get(&net, 0, "/v1/status")["time"].as_u64().unwrap() < ahead);
+    crate::support::wait_blocks(&net, 0, 42);
+    assert_eq!(
+        [(); 2].map(|()| sandbox.ok(&format!("{pay} later"))["earlier"].take()),
+        [false, true]
+    );
+}
+
+#[test]
+fn a_slow_clock_does_not_take_a_liars_old_state_in_a_halt() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let liar = Relay::new(api(&net, 0), "/accounts/", crate::current_state::frozen());
+    let show = format!("account show test:1 --genesis net/genesis.json --node {}", liar.url);
+    with_clock(&sandbox, "-1h", &show);
+    sandbox.ok(PAY);
+    sandbox.forget_anchors();
+    let halted = Relay::new(api(&net, 0), "/accounts/", Fault::Refuse(ErrorCode::Stalled));
+    let shown = with_clock(&sandbox, "-1h", &format!("{show},{}", halted.url));
+    assert_eq!(shown["error"]["code"], "stalled", "{shown}");
+}

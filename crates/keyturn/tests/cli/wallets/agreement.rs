@@ -153,3 +153,27 @@ fn the_rejected_end_of_a_made_up_hold_does_not_pass_for_anothers_payment() {
         sandbox.fails("invalid", &format!("receipt verify proof --allow-rejected {claim}"));
     }
 }
+
+/// No protocol version can prove that an account is absent.
+#[test]
+#[should_panic(expected = "the liar is believed")]
+fn known_limit_an_account_is_not_called_unknown_on_one_nodes_word() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let [liar, away] = [ErrorCode::NotFound, ErrorCode::Internal]
+        .map(|code| Relay::new(api(&net, 0), "/accounts/", Fault::Refuse(code)));
+    let (_, shown) = sandbox.run(&format!("account show bank --node {},{}", liar.url, away.url));
+    assert_ne!(shown["error"]["code"], "not_found", "the liar is believed");
+}
+
+/// Nor can any prove that the log lacks a reference.
+#[test]
+#[should_panic(expected = "they are unproved")]
+fn known_limit_terms_are_checked_at_a_node_that_has_pruned_the_statements() {
+    let (sandbox, net) = with_bank(&quick(1));
+    sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference A");
+    write(&sandbox, &format!("from,to,amount\n{},TO,1\n", id(&sandbox, "test:0")));
+    sandbox.ok("terms draw day.csv --name CYCLE --settler bank --out terms");
+    let gone = Relay::new(api(&net, 0), "statement", Fault::Refuse(ErrorCode::Pruned));
+    let (_, checked) = sandbox.run(&format!("terms check terms --node {}", gone.url));
+    assert_eq!(checked["state"], "waiting", "they are {}", checked["state"].as_str().unwrap());
+}
