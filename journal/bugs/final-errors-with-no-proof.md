@@ -8,4 +8,4 @@
 
 **What was weighed.** The conflict could be made true by refusing such a payment for ever. But a dated account may use a reference again, and the signed order stays valid whatever a client says.
 
-**Tests.** `a_nodes_word_does_not_become_a_final_error` and `a_rival_with_another_creation_time_is_no_conflict_and_is_named`.
+**Tests.** `an_old_receipt_under_its_reference_does_not_end_a_dated_payment`, `a_nodes_word_does_not_become_a_final_error` and `a_rival_with_another_creation_time_is_no_conflict_and_is_named`.

@@ -157,7 +157,7 @@ fn a_slow_clock_does_not_take_a_liars_old_state_in_a_halt() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));
     let liar = Relay::new(api(&net, 0), "/accounts/", crate::current_state::frozen());
-    let show = format!("account show test:1 --genesis net/genesis.json --node {}", liar.url);
+    let show = format!("account show test:1 --network net/network.json --node {}", liar.url);
     with_clock(&sandbox, "-1h", &show);
     sandbox.ok(PAY);
     sandbox.forget_anchors();

@@ -188,3 +188,15 @@ fn known_limit_a_gateway_finds_what_an_earlier_release_paid_in_quotes_under_vers
     let (_, again) = Gateway::start(&sandbox, "--from bank").pay(&orders(&sandbox)("rent", 1));
     assert_eq!(again["id"], first["id"], "it is paid again");
 }
+
+#[test]
+fn an_old_receipt_under_its_reference_does_not_end_a_dated_payment() {
+    let (sandbox, net) = with_dated_bank(40);
+    let replay = Fault::Times(4, crate::current_state::frozen().into());
+    let liar = Relay::new(api(&net, 0), "/v1/transfers?", replay);
+    let rival = "--from bank --amount 1 --reference rent";
+    sandbox.run(&format!("account issue {rival}"));
+    sandbox.fails("conflict", &format!("account redeem {rival} --node {}", liar.url));
+    wait_blocks(&net, 0, 45);
+    sandbox.ok(&format!("{} --node {}", transfer("rent", &now(&sandbox)), liar.url));
+}
