@@ -3,7 +3,7 @@
 //! Each node would take thousands at once. Together that is one block so large that its rounds time
 //! out, so the backlog goes through a window that follows how timely blocks are
 //! (journal/failover.md). Once blocks commit again, new transfers pass it by: they are few beside it,
-//! and would all be late behind it.
+//! and would all be late behind it. They queue behind a backlog that lasts, or an overload would starve that.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +18,8 @@ const BYTES_PER_UNIT: usize = 400;
 /// A gap between commits of at most this many block times is timely, and beyond the second is late.
 const TIMELY: f64 = 1.25;
 const LATE: f64 = 2.0;
+/// For how long, while blocks commit, new transfers may pass those that wait.
+const PASSING: Duration = Duration::from_secs(10);
 const GROWTH: f64 = 1.25;
 const CUT: f64 = 0.9;
 
@@ -32,6 +34,8 @@ pub(super) struct Backlog {
     fresh: Option<(TicketId, usize)>,
     /// The most that may be under way, from the start of a halt or an outage until the backlog is gone.
     window: Option<f64>,
+    /// For how long blocks have committed with some transfers waiting.
+    waited: Duration,
 }
 
 fn weight(size: Size) -> usize {
@@ -45,7 +49,8 @@ impl Backlog {
 
     /// Whether a new transfer must queue behind those that wait.
     pub fn is_paced(&self) -> bool {
-        self.window.is_some() && self.fresh.is_none()
+        (self.window.is_some() && self.fresh.is_none())
+            || (self.waited > PASSING && !self.is_empty())
     }
 
     pub fn open(&mut self, id: TicketId, size: Size) {
@@ -81,12 +86,13 @@ impl Backlog {
 
     pub fn note_outage(&mut self) {
         self.window.get_or_insert(FIRST_WINDOW);
-        self.fresh = None;
+        (self.fresh, self.waited) = (None, Duration::ZERO);
     }
 
     /// No transfer so far has an id as high as `next`.
     pub fn note_commit(&mut self, gap: Duration, block_time: Duration, next: TicketId) {
         self.fresh.get_or_insert((next, 0));
+        self.waited = if self.is_empty() { Duration::ZERO } else { self.waited + block_time };
         let change = match gap.div_duration_f64(block_time) {
             ..=TIMELY => GROWTH,
             ..=LATE => 1.0,

@@ -92,6 +92,31 @@ fn a_busy_node_gets_no_more_than_it_has_room_for() {
 }
 
 #[test]
+fn in_a_lasting_overload_new_transfers_do_not_starve_old_ones() {
+    let mut failover = Failover::new(1, Duration::from_millis(BLOCK_MS), 7);
+    let (mut taken, mut open) = (Vec::new(), BTreeMap::new());
+    for block in 1..=60 {
+        let now = Duration::from_millis(block * BLOCK_MS);
+        for (request, ticket) in taken.drain(..) {
+            failover.receipts(now, request, Height(block), &[ticket]);
+            open.remove(&ticket);
+        }
+        for _ in 0..200 {
+            open.insert(failover.submit(now, (), Size { bytes: 140, payments: 1 }, Some(0)), block);
+        }
+        // The node has room for half of that.
+        for output in failover.poll(now) {
+            let Output::Send { request, tickets, .. } = output else { continue };
+            let mut tickets = tickets.into_iter().map(|it| it.0);
+            failover.admitted(now, request);
+            taken.extend(tickets.by_ref().take(100 - taken.len()).map(|it| (request, it)));
+            failover.returned(now, request, &Vec::from_iter(tickets), ErrorCode::Busy);
+        }
+    }
+    assert!(open.values().all(|&block| block > 10), "{:?}", open.first_key_value());
+}
+
+#[test]
 fn a_busy_node_gets_more_in_time_for_the_next_block_however_quick_that_is() {
     for block_ms in [20, 50, 100, BLOCK_MS] {
         let mut failover = Failover::new(1, Duration::from_millis(block_ms), 7);
