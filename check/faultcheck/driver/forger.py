@@ -86,6 +86,8 @@ def running(net: Network, listening: Callable[[str], str] = str) -> Iterator[For
             own = listening(peers[node]), listening(apis[node])
             (home / "config.toml").write_text(config(node, *own, peers, discover=True))
             log = stack.enter_context((net.directory / f"logs/{home.name}.log").open("a"))
+            declare = [f"{binary()}", "record", "declare-unused", f"--home={home}"]
+            subprocess.run(declare, stdout=log, stderr=log, check=True)
             command = [f"{binary()}", "node", f"--home={home}"]
             process = stack.enter_context(subprocess.Popen(command, stdout=log, stderr=log))
             stack.callback(process.kill)
