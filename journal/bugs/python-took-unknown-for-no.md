@@ -18,7 +18,7 @@
 holds of terms all use it. `best_of` is the one rule among several outcomes. A cancellation has no former spellings, or the wider search would have
 called one draft withdrawn for another's cancellation.
 
-**Tests.** `test_fates.py`.
+**Tests.** `test_fates.py` has each case. `test_histories.py` draws histories, and judges every look-up, repeat and withdrawal through a pruning and a lying node.
 
 **Cost.** A lasting account's payment under a text asks all nodes one more question. If only one node answers a question to all and another is busy, the
 call waits for up to a quarter of its patience.

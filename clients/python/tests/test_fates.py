@@ -31,7 +31,7 @@ from keyturn.references import make_reference
 from local_network import Gone, LocalNetwork
 from test_payments import wait_for
 
-WINDOW = 100
+WINDOW = 200
 
 
 @pytest.fixture(scope="module")
