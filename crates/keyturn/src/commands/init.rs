@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use keyturn_api::{NextCommittee, paths};
 use keyturn_chain::control::Applicant;
-use keyturn_chain::control::view::GovernanceView;
+use keyturn_chain::control::view::{GovernanceView, ValidatorView};
 use keyturn_chain::{Checkpoint, Checkpoints, Genesis, Trust, ValidatorId};
 use keyturn_client::Node;
 use keyturn_crypto::Keyring;
@@ -96,9 +96,22 @@ fn founder_ids(genesis: &Genesis, keyring: &Keyring) -> Vec<ValidatorId> {
     founders.filter(|(_, each)| keyring.signer(&each.keys).is_ok()).map(|(id, _)| id).collect()
 }
 
+/// The validators of which `keyring` has a key.
+fn holders_in(view: &GovernanceView, keyring: &Keyring) -> Vec<ValidatorId> {
+    let is_held = |each: &&ValidatorView| each.keys.iter().any(|key| key.secret(keyring).is_some());
+    view.validators.iter().filter(is_held).map(|each| each.validator).collect()
+}
+
 impl Init {
     pub fn run(self) -> Result<Report> {
         let (home, genesis) = (Home::new(&self.home), files::read_genesis(&self.genesis)?);
+        if let Some(id) = self.renumber(&home, &genesis)? {
+            let text = format!(
+                "{} is now the home of validator {id}; restart its node",
+                home.dir().display()
+            );
+            return Ok(Report::new(&json!({"validator": id, "network": genesis.hash()}), text));
+        }
         ceremony::require_unused(&home)?;
         let given = self.trusted.read(&genesis, &self.genesis)?;
         let checkpoint = given.named_or_beside();
@@ -129,6 +142,30 @@ impl Init {
         Ok(Report::new(&json!({"validator": validator, "network": genesis.hash()}), text))
     }
 
+    /// Gives a newcomer's home its new id, if its proposal has ended and been made again.
+    fn renumber(&self, home: &Home, genesis: &Genesis) -> Result<Option<ValidatorId>> {
+        let old = home.config().ok().and_then(|config| config.validator);
+        let (Some(url), Some(old)) = (&self.node, old) else { return Ok(None) };
+        let link = NodeAccess::new(url)?;
+        let view = block_on(self.timeout.wait_for("the node", link.view()))?;
+        link.require_network(&view, home.genesis()?.hash())?;
+        let keyring = store_of_home(home.dir()).and_then(|keys| keys.keyring()).code(BAD_INPUT)?;
+        let holders = holders_in(&view, &keyring);
+        let (&[new], true) = (&holders[..], holders != [old] && view.network == genesis.hash())
+        else {
+            return Ok(None);
+        };
+        // The file may have the operator's comments.
+        let (path, line) = (home.config_path(), |id| format!("validator = {id}"));
+        let text = files::read_text(&path)?;
+        if !text.lines().any(|it| it == line(old)) {
+            return Err(failure("exists", format!("set `{}` in {}", line(new), path.display())));
+        }
+        let lines =
+            text.lines().map(|it| if it == line(old) { line(new) } else { it.to_owned() } + "\n");
+        files::replace(&path, lines.collect::<String>().as_bytes()).map(|()| Some(new))
+    }
+
     /// Checks that there is a validator `id`, for a home with no keys to tell by.
     fn confirm(&self, genesis: &Genesis, id: ValidatorId) -> Result<ValidatorId> {
         let Some(url) = &self.node else {
@@ -151,11 +188,7 @@ impl Init {
         let (link, network) = (NodeAccess::new(url)?, genesis.hash());
         let find = |view: &GovernanceView| {
             link.require_network(view, network)?;
-            let holders = view.validators.iter().filter_map(|each| {
-                each.keys.iter().find_map(|key| key.secret(keyring))?;
-                Some(each.validator)
-            });
-            self.choose(&Vec::from_iter(holders))
+            self.choose(&holders_in(view, keyring))
         };
         let awaited = "the approval of a proposal that names this home's keys";
         block_on(self.timeout.wait_for(awaited, link.watch(find)))

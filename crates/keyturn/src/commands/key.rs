@@ -314,7 +314,10 @@ fn list(home: &Home, via: &Via) -> Result<Report> {
             _ => "",
         };
         let what = if has_signer {
-            format!("the signer does not store this {} key, or its token fails", key.scheme)
+            format!(
+                "the signer could not load this {} key at a restart, or its token fails",
+                key.scheme
+            )
         } else {
             format!("no file holds this {} key{cost}", key.scheme)
         };

@@ -28,6 +28,12 @@ impl OperatorClient {
     /// Erases the keys of `scheme` that have had their day, or only the one with this `number`.
     pub async fn retire(&self, scheme: Scheme, number: Option<u32>) -> Result<Vec<KeyFile>> {
         let mut files = self.files(scheme)?;
+        let mut in_memory = self.keys.list_usable().code(BAD_INPUT)?;
+        in_memory.retain(|key| {
+            key.secret.public().scheme == scheme
+                && files.iter().all(|it| fingerprint(it) != fingerprint(key))
+        });
+        files.extend(in_memory);
         files.retain(|file| number.is_none_or(|number| number == file.number));
         // A node that is cut off would speak of a schedule that has since moved on.
         self.link.until_current().await?;

@@ -82,3 +82,21 @@ fn a_new_machine_with_new_keys_votes_though_the_old_one_voted_until_the_activati
     until("it votes", || status(&new).is_some_and(|status| status.voting));
     wait_blocks(&net, 1, 5);
 }
+
+#[test]
+fn init_gives_a_newcomer_the_id_of_its_second_proposal() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let home =
+        format!("--home new --genesis net/genesis.json --node {}", net.network.validators[0].api);
+    sandbox.ok(&format!("join {home} --operator elm --weight 1 --out elm.json"));
+    let first = pass(&sandbox, 0..1, "--add elm.json");
+    assert_eq!(sandbox.ok(&format!("init {home}"))["validator"], 1);
+    sandbox.fails("exists", &format!("init {home}"));
+    sandbox.ok(&format!("schedule cancel --home net/node0 --proposal {first}"));
+
+    pass(&sandbox, 0..1, "--add elm.json");
+    sandbox.ok(&format!("init {home}"));
+    let settings = fs::read_to_string(sandbox.path("new/config.toml")).unwrap();
+    assert!(settings.contains("validator = 2\n"), "{settings}");
+}

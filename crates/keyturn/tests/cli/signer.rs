@@ -475,3 +475,17 @@ fn a_signers_directory_is_made_again_after_its_disk_was_full() {
     crate::wallets::shell(&sandbox, &format!("trap '' XFSZ; ulimit -f 1; ! keyturn {init}"));
     sandbox.ok(init);
 }
+
+#[test]
+fn a_signer_forgets_a_retired_key_whose_file_it_had_lost() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.stopped_network(&quick(1));
+    let _signer = Signer::with_metrics(&sandbox);
+    move_key(&sandbox);
+    block_on(net.up()).unwrap();
+    succeed(operating(&sandbox, "key rotate --home net/node0 --scheme ed25519 --wait"));
+    fs::remove_file(sandbox.path("signer/keys/ed25519.0.key")).unwrap();
+    let retire = "key retire --home net/node0 --scheme ed25519 --number 0";
+    let erases = || succeed(operating(&sandbox, retire)).contains("ed25519.0.key");
+    assert_eq!([erases(), erases()], [true, false]);
+}
