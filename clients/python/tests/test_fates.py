@@ -4,6 +4,7 @@ import threading
 import time
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
+from types import SimpleNamespace
 
 import httpx
 import pytest
@@ -18,14 +19,17 @@ from keyturn import (
     Payment,
     Reason,
     TermsFile,
+    Timeout,
     TooOld,
     Wallet,
 )
 from keyturn.clearing import Accept, Pledge
+from keyturn.committee import Committee, SetBack
 from keyturn.connections import Connections
 from keyturn.deadline import Deadline
 from keyturn.details import Details
 from keyturn.encoding import encode
+from keyturn.intents import Intent
 from keyturn.nodes import Nodes
 from keyturn.references import make_reference
 from local_network import Gone, LocalNetwork
@@ -63,10 +67,10 @@ class Front(httpx.HTTPTransport):
         return httpx.Response(200, json=answer)
 
 
-def fronted(network, answer, *names, patience_s=60):
+def fronted(network, answer, *names, patience_s=60, timeout_s=300):
     nodes = [f"{network.urls[0]}/{name}" for name in names]
     return Client(
-        network.genesis, nodes, transport=Front(answer), timeout_s=300, patience_s=patience_s
+        network.genesis, nodes, transport=Front(answer), timeout_s=timeout_s, patience_s=patience_s
     )
 
 
@@ -311,3 +315,38 @@ def test_a_late_answer_earns_a_silent_node_the_full_patience_again():
     for thread in late:
         thread.join()
     assert nodes.ask_each(lambda _: time.sleep(1.5), Deadline(300)) == {0: None}
+
+
+def test_a_slow_clock_takes_no_old_balance_in_a_halt(network, bank, shop, monkeypatch):
+    replay = replaying(network, "/v1/status", f"/v1/accounts/{bank.account.hex()}")
+    with network.client(remember=False) as other:
+        other.pay(bank, shop, 5, "A")
+
+    def answer(name, request):
+        is_refused = name == "halted" and request.url.path != "/v1/status"
+        return refusal("stalled") if is_refused else replay(name, request)
+
+    monkeypatch.setattr("keyturn.reader.time", SimpleNamespace(time=lambda: time.time() - 3600))
+    with fronted(network, answer, "halted", "liar", timeout_s=5) as client, pytest.raises(Timeout):
+        client.account(bank.account)
+
+
+def test_a_dated_account_pays_with_no_time_once_a_set_back_has_left_it_none(
+    client, dated, shop, monkeypatch
+):
+    account, intents = client.account(dated.account), [Intent.of(Pay(shop, 1), "A")]
+    locked, sort = replace(account, floor_ms=account.time_ms + 10**9), client._search(dated).sort
+    with pytest.raises(Invalid, match="needs `created`"):
+        sort(locked, intents)
+    monkeypatch.setattr(Committee, "time_set_backs", (SetBack(1, 0),))
+    with pytest.raises(Invalid, match="needs `created`"):
+        sort(account, intents)
+    assert sort(locked, intents) == ({}, intents)
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True)
+def test_known_limit_a_late_retry_with_another_time_is_no_second_payment(client, dated, shop):
+    first = client.pay(dated, shop, 5, "A", created=datetime.now(UTC))
+    wait_for(client, first.height + WINDOW + 2)
+    with pytest.raises(NodeError, match="reused"):
+        client.pay(dated, shop, 5, "A", created=datetime.now(UTC))

@@ -7,7 +7,7 @@ from functools import partial
 import pytest
 
 from keyturn import KeyFileError, Signer, Wallet
-from local_network import LocalNetwork
+from local_network import Gone, LocalNetwork
 from test_clearing import issuer  # noqa: F401 (a fixture)
 
 KINDS = {"lasting": {}, "dated": {"dated": True}, "dollars": {"asset": "USD"}}
@@ -166,3 +166,23 @@ def test_an_account_of_a_further_asset_signs_with_the_wallet_that_it_was_given(
     assert (
         network.run_offline("payment", "sign", file, "--from", new.directory, *out)["lacking"] == 0
     )
+
+
+def test_keys_from_a_file_are_taken_only_if_the_statement_shows_that_they_are_new(
+    network, client, bank, tmp_path
+):
+    files = [Signer.generate("lattice").save(tmp_path / f"safe-{number}") for number in range(3)]
+    for number in range(2):
+        bank.add(Signer.load(*files[number]))
+        assert client.rekey(
+            Wallet.load(bank.directory), Signer.load(*files[number]), f"KEYS-{number}"
+        ).settled
+    (bank.directory / "keys/ml-dsa-65.0.key").unlink()
+    with pytest.raises(KeyFileError, match="has replaced these keys"):
+        client.rekey(Wallet.load(bank.directory), Signer.load(*files[0]), "BACK")
+    with network.client(transport=Gone()) as pruning:
+        with pytest.raises(KeyFileError, match="may have replaced"):
+            pruning.rekey(bank, Signer.load(*files[2]), "UNKNOWN")
+        (new := Signer.generate("lattice")).save(tmp_path / "safe")
+        bank.add(new)
+        assert pruning.rekey(Wallet.load(bank.directory), new, "NEW").settled

@@ -9,7 +9,7 @@ from .intents import Intent, check_intents, payments_among
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
 from .receivers import require_covered, require_known, warn_if_frozen
-from .replaced import check_new_power
+from .replaced import check_never_held, check_new_power
 from .results import Conflict, Result, is_settled, receipt_in
 from .searching import Search, require_awake
 from .tally import Tally
@@ -190,8 +190,8 @@ class _Run:
         last_valid = latest - (latest - self._slot) % _slots(window)
         orders = [intent.order(account.id, last_valid) for intent in intents]
         action = intents[0].action
-        if isinstance(action, Rekey):
-            self._wallet.require_newer(action.keys, account.keys)
+        if isinstance(action, Rekey) and not self._wallet.knows_as_newer(action.keys, account.keys):
+            check_never_held(self._queries, account, action.keys)
         check_new_power(self._queries, account, action, is_own=True)
         has_bulks = self._queries.trust.committee.version >= 3
         if self.together:

@@ -1,8 +1,10 @@
 """Keys that a rekey has replaced get no new power, since they may have been stolen."""
 
 import time
+from collections.abc import Sequence
 from itertools import product
 
+from .accounts import Role
 from .deadline import Deadline
 from .errors import Invalid, KeyFileError, NodeError, Timeout
 from .owners import Identity, Joint, Owner
@@ -46,10 +48,33 @@ def check_unreplaced(queries: Queries, sender: Account, owner: Owner, is_own: bo
             )
 
     firsts: list[Owner] = [*owner.holders, owner] if isinstance(owner, Joint) else [owner]
+    for_each(_identities(queries, sender, firsts), check, queries.deadline())
+
+
+def check_never_held(queries: Queries, account: Account, keys: Owner) -> None:
+    """Proves by the account's whole statement that it has not had these keys before."""
+    pages = queries.pages(account.id, 0, account.height)
+    entries = (it for page in pages for it in page.entries)
+    changes = (it for it in entries if it.role is Role.REKEYER and it.outcome.settled)
+    actions = (queries.receipt(it.transfer).order.action for it in changes)
+    try:
+        were_first = any(it.account == account.id for it in _identities(queries, account, [keys]))
+        if were_first or any(isinstance(it, Rekey | Claim) and it.keys == keys for it in actions):
+            raise KeyFileError("the account has replaced these keys; make new ones")
+    except NodeError as error:
+        if error.code != "pruned":
+            raise
+        raise KeyFileError(
+            "the account may have replaced these keys in a block that the nodes have pruned. Name a "
+            "node with an archive, or make new keys with Signer.generate"
+        ) from error
+
+
+def _identities(queries: Queries, sender: Account, owners: Sequence[Owner]) -> list[Identity]:
+    """Every account that they can have opened on the sender's network."""
     assets = queries.assets() if sender.log_since else ()
     codes = [None, *(it.terms.code for it in assets[1:] if it.terms)]
-    identities = [Identity(*it) for it in product(firsts, (False, True), codes)]
-    for_each(identities, check, queries.deadline())
+    return [Identity(*it) for it in product(owners, (False, True), codes)]
 
 
 def check_not_overtaken(queries: Queries, rekey: VerifiedReceipt, keys: Owner) -> None:

@@ -5,6 +5,7 @@ Before protocol version 5 those are all of the sender's. From then on they are t
 
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 
 from . import frozen_list, old_records
@@ -57,7 +58,7 @@ class Search:
         self._uses, self._mark = Uses(), Mark.after(new.drawn_after) if new else OPENING
 
     def sort(self, account: Account, intents: Sequence[Intent]) -> Sorted:
-        require_fit(account, intents)
+        self._require_fit(account, intents)
         if account.dated:
             results = under_the_floor(self._queries, account, intents)
         else:
@@ -150,6 +151,19 @@ class Search:
         if account.log_since is None:
             orders = [it.sent_order() for it in receipts]
             write_first(self._folders(account), lambda it: it.add(orders))
+
+    def _require_fit(self, account: Account, intents: Sequence[Intent]) -> None:
+        """Setting the time back can leave a dated account's floor above every time that a block takes.
+
+        It then makes lasting payments, and may repeat those for ever.
+        """
+        trust = self._queries.trust
+        is_undated = all(it.details.created_ms is None for it in intents)
+        if account.floor_ms is not None and is_undated and trust.committee.time_set_backs:
+            lead_ms = trust.genesis.window_blocks * round(trust.block_s * 1000) // 4
+            if account.floor_ms >= account.time_ms + lead_ms or self.ask_nodes(account, intents)[0]:
+                account = replace(account, floor_ms=None)
+        require_fit(account, intents)
 
     def _unlogged(self, account: Account) -> Uses | Run[Use]:
         """All its orders that lead to its sent record."""

@@ -22,6 +22,8 @@ class Signer:
         pairs = sorted(((public_key(key), key) for key in private_keys), key=lambda p: p[0].scheme)
         self.keys = Keys(tuple(public for public, _ in pairs))
         self.private_keys = [private for _, private in pairs]
+        self.is_new = False
+        """Whether `generate` has made it, and no wallet has taken it yet."""
 
     @classmethod
     def generate(cls, suite: str) -> Self:
@@ -29,6 +31,7 @@ class Signer:
         schemes = map(find_scheme, Suite.parse(suite).schemes)
         signer = cls(*(scheme.private_type.generate() for scheme in schemes))
         UNSAVED.update(zip(signer.keys.keys, signer.private_keys, strict=True))
+        signer.is_new = True
         return signer
 
     @classmethod

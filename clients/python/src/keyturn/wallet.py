@@ -40,7 +40,10 @@ class Wallet:
         self.directory: Path | None = None
         self._token: Token | None = None
         self._first_keys: Owner | None = signers[0].keys if signers and account is None else None
+        self._has_added_keys = False
         self._prepared: Prepared | None = None
+        for signer in signers:
+            signer.is_new = False
         self._passphrase: str | None = None
         self._private_keys = {
             public_key(key): key for signer in signers for key in signer.private_keys
@@ -115,7 +118,7 @@ class Wallet:
             raise KeyFileError(f"the wallet {_NOT_PLAIN}")
         if self._first_keys is None or self._first_keys.account_id != self.account:
             raise KeyFileError("the wallet does not know the keys that open its account")
-        if self._prepared or self._has_replaced(self._first_keys):
+        if self._has_added_keys or self._has_replaced(self._first_keys):
             raise KeyFileError(f"{_REPLACED}. Client.account has the account's present keys")
         return self._first_keys
 
@@ -168,19 +171,22 @@ class Wallet:
     def add(self, signer: Signer) -> None:
         """Takes more keys. A wallet with a directory first saves them, under its passphrase."""
         taken = {public_key(key): key for key in signer.private_keys}
-        note = None
-        if not taken.keys() <= self._private_keys.keys():
+        is_added, note = not taken.keys() <= self._private_keys.keys(), None
+        # Keys from a file may be ones that the account has had before.
+        if is_added and (signer.is_new or unsaved(signer.keys)):
             older = tuple(key.fingerprint for key in self._private_keys)
             note = Prepared(signer.keys.fingerprint, older)
         if self.directory is not None:
-            self._store(self.directory, taken, note)
+            self._store(self.directory, taken, is_added, note)
         self._private_keys |= taken
         self._prepared = note or self._prepared
+        self._has_added_keys |= is_added
+        signer.is_new = False
 
-    def require_newer(self, new: Owner, present: Owner) -> None:
-        """Refuses to go from the `present` keys to any that the account may have had before."""
+    def knows_as_newer(self, new: Owner, present: Owner) -> bool:
+        """Whether it can tell that the account has not had `new` before its `present` keys."""
         if present in (new, self._first_keys) or present.account_id == self.account:
-            return
+            return True
         notes = (self._prepared, Prepared.read(self.directory) if self.directory else None)
         own = {
             key.fingerprint
@@ -188,11 +194,7 @@ class Wallet:
             for key in it.keys
             if key in self._private_keys
         }
-        if not any(it and it.keys == new.fingerprint and own <= {*it.older} for it in notes):
-            raise KeyFileError(
-                "these keys are not waiting for a rekey, so a later one may have replaced them; "
-                "make new ones"
-            )
+        return any(it and it.keys == new.fingerprint and own <= {*it.older} for it in notes)
 
     def prepared(self, fingerprint: bytes) -> Signer:
         """The keys with this `keys.fingerprint`, which `add` has saved for a later `Client.rekey`."""
@@ -221,7 +223,11 @@ class Wallet:
         return self.directory and self.directory / "signed" / other / network.hex()
 
     def _store(
-        self, directory: Path, keys: dict[PublicKey, SigningKey], note: Prepared | None
+        self,
+        directory: Path,
+        keys: dict[PublicKey, SigningKey],
+        is_added: bool,
+        note: Prepared | None,
     ) -> None:
         """It goes by what is stored now, since a file may have gone since the wallet was loaded."""
         if self._token is not None:
@@ -232,14 +238,12 @@ class Wallet:
             return
         self._require_no_token()
         self._require_no_stray_passphrase(directory)
-        is_generated = bool(unsaved(Signer(*lacking).keys))
         Signer(*lacking).save(directory / "keys", self._passphrase)
         _log.warning("back up %s now: no earlier backup has its new keys", directory)
-        if note is not None:
+        if is_added:
             try:
                 _mark_as_replaced(directory / "account.json")
-                # Keys from elsewhere may be old, so no later command is advised to take them.
-                if is_generated:
+                if note is not None:
                     note.write(directory)
             except OSError as error:
                 raise KeyFileError(f"cannot write in {directory}: {error.strerror}") from error
