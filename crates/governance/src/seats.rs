@@ -53,6 +53,10 @@ impl Seats {
 }
 
 impl Governance {
+    pub fn seats(&self) -> &Seats {
+        &self.seats
+    }
+
     /// Who may sign for `validator` at the next height, unless its seat is vacant.
     pub fn occupant(&self, validator: ValidatorId) -> Option<Occupant> {
         self.seats.occupant(validator)

@@ -289,6 +289,11 @@ impl Identity {
         self.proved.take_if(|proved| self.grace_ticks == 0 && is_void(proved));
     }
 
+    pub fn end_grace(&mut self, credentials: &Credentials) {
+        self.grace_ticks = 0;
+        self.renew(credentials);
+    }
+
     fn renew(&mut self, credentials: &Credentials) {
         let Some((validator, keys)) = &self.proved else { return };
         let holds_them = || credentials.current_keys(*validator) == Some(keys);

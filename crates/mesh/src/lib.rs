@@ -116,6 +116,7 @@ pub struct Mesh {
     routes: BTreeMap<Peer, Vec<LinkId>>,
     /// Follows from the routes.
     linked: Linked,
+    listed_validators: Vec<ValidatorId>,
     /// Whether a route has changed since the last [`Self::reroute`], which the next tick then runs.
     must_reroute: bool,
     /// The validators that are read slowly, each with the ticks for which that lasts.
@@ -180,6 +181,7 @@ impl Mesh {
             hellos: 0,
             routes: BTreeMap::new(),
             linked: Linked::default(),
+            listed_validators: Vec::new(),
             must_reroute: false,
             throttled: BTreeMap::new(),
             ration: None,
@@ -232,6 +234,14 @@ impl Mesh {
             }
         }
         self.use_new_credentials();
+    }
+
+    /// Makes guests of the peers that have proved only keys which are no longer current. The grace after
+    /// a change of keys is for nodes that were there, and this one has learned of it at some later time.
+    pub fn end_grace(&mut self) {
+        let sessions = self.links.values_mut().flat_map(|link| &mut link.session);
+        sessions.for_each(|session| session.identity.end_grace(&self.credentials));
+        self.reroute();
     }
 
     fn use_new_credentials(&mut self) {

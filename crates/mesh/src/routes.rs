@@ -1,7 +1,7 @@
 //! Which links stay, and which of them carry each peer's messages.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::atomic::Ordering::Relaxed;
 
 use keyturn_chain::ValidatorId;
@@ -100,7 +100,17 @@ impl Mesh {
         self.links.iter_mut().for_each(|(id, link)| link.is_routed = routed.contains(id));
         self.routes = routes;
         self.linked = self.survey();
+        let listed: HashSet<_> = self.dialer.configured_instances().collect();
+        let sessions = self.links.values().filter(|link| link.is_routed).flat_map(|it| &it.session);
+        let listed = sessions.filter(|it| listed.contains(&it.instance));
+        let listed = BTreeSet::from_iter(listed.filter_map(|it| it.identity.validator()));
+        self.listed_validators = listed.into_iter().collect();
         self.publish_links();
+    }
+
+    /// The linked validators that were found at the operator's `peers`. Any other may have chosen to call.
+    pub fn listed_validators(&self) -> &[ValidatorId] {
+        &self.listed_validators
     }
 
     fn survey(&self) -> Linked {

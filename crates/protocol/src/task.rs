@@ -9,7 +9,7 @@ use keyturn_chain::{
 };
 use keyturn_consensus::NextSeat;
 use keyturn_crypto::Hash;
-use keyturn_governance::{Colleagues, Leaders, Succession, Summons};
+use keyturn_governance::{Colleagues, Leaders, Seats, Succession, Summons};
 use keyturn_ledger::{Batch, Bundle};
 
 use crate::{BatchRef, Block, Peer};
@@ -173,6 +173,7 @@ pub struct Tip {
     pub earliest_ms: u64,
     /// The clock of the block's leader.
     pub clock_ms: u64,
+    pub seats: Seats,
     /// It holds the open height's committee.
     pub schedule: Arc<Schedule>,
     /// Who may sign for this node's validator at the open height, unless the seat is vacant.

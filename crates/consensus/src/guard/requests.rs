@@ -58,8 +58,8 @@ pub struct AnswerRequest {
 
 impl AnswerRequest {
     pub fn signs_slowly(&self) -> bool {
-        let suite = self.by.seat(self.report.open_height).and_then(|it| it.member.keys.suite());
-        suite.is_some_and(|suite| suite.signs_slowly())
+        let seat = self.by.seat(self.report.open_height);
+        seat.is_some_and(|it| self.by.signer.is_slow(&it.member.keys))
     }
 
     pub fn report(&self) -> &Report {

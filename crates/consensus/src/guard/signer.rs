@@ -25,6 +25,9 @@ pub trait Signer: Debug + Send + Sync {
     /// Whether it has keys, and none of them is among `keys`.
     fn holds_only_others(&self, keys: &Keys) -> bool;
 
+    /// Whether a signature by `keys` can take long, by their schemes or since a signer has them.
+    fn is_slow(&self, keys: &Keys) -> bool;
+
     fn vote(
         &self,
         seat: Seat<'_>,
@@ -49,6 +52,10 @@ impl Signer for Keyring {
 
     fn holds_only_others(&self, keys: &Keys) -> bool {
         !self.0.is_empty() && !keys.iter().any(|key| self.0.iter().any(|it| it.public() == key))
+    }
+
+    fn is_slow(&self, keys: &Keys) -> bool {
+        self.signer(keys).is_ok_and(|it| it.has_custodian() || it.suite().signs_slowly())
     }
 
     fn vote(

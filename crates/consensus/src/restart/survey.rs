@@ -91,7 +91,8 @@ impl Survey {
 
     /// Keeps a report that [counts](Self::counts).
     pub fn keep(&mut self, report: Report) {
-        let age = |report: &Report| (report.inquiry.attempt, report.open_height);
+        // A machine that its validator has left answers too, and must not hide the one that votes.
+        let age = |report: &Report| (report.inquiry.attempt, report.open_height, report.voting);
         if self.reports.get(&report.signer).is_none_or(|held| age(held) <= age(&report)) {
             self.reports.insert(report.signer, report);
         }

@@ -142,9 +142,19 @@ fn a_wiped_validator_beside_one_restored_peer_is_not_caught_up() {
     network.start(0..2);
     network.run_while(seconds(30), |network| !network.status(0).caught_up);
 
-    // The last certificate has a vote that the restored record lacks.
+    // The restored record is found out exactly if the last certificate has one of the votes that it lacks.
     network.start(2..4);
-    network.resume_once_held_back(1);
+    let has_decided =
+        |it: &Simulation| [Standing::HeldBack, Standing::Voting].contains(&it.status(1).standing);
+    network.wait_for(has_decided);
+    let last = network.status(1).open_height.back(1);
+    let certificate =
+        keyturn_storage::ChainReader::certificate(network.chain_of(1), last).unwrap().unwrap();
+    let has_its_vote = certificate.vote_of(keyturn_chain::ValidatorId(1)).is_some();
+    assert_eq!(network.status(1).standing == Standing::HeldBack, has_its_vote);
+    if has_its_vote {
+        network.resume_once_held_back(1);
+    }
     network.wait_for(|network| network.status(0).caught_up);
     assert!(network.status(0).open_height > Height(30));
 }

@@ -131,10 +131,15 @@ impl Dialer {
 
     /// The processes that were found at known addresses.
     pub fn instances(&self) -> impl Iterator<Item = Instance> {
-        self.targets.values().filter_map(|target| match target.found {
-            Found::Process(instance) => Some(instance),
-            Found::Nobody | Found::ThisNode => None,
-        })
+        self.targets.values().filter_map(Target::instance)
+    }
+
+    /// Those of them that were found at an address that the operator has listed.
+    pub fn configured_instances(&self) -> impl Iterator<Item = Instance> {
+        self.targets
+            .values()
+            .filter(|it| it.origin == Origin::Configured)
+            .filter_map(Target::instance)
     }
 
     /// Whether `instance` was found at an address that the operator has listed.
@@ -326,6 +331,10 @@ impl Dialer {
 }
 
 impl Target {
+    fn instance(&self) -> Option<Instance> {
+        if let Found::Process(instance) = self.found { Some(instance) } else { None }
+    }
+
     /// Whether a link from here would lead to a peer that has one already.
     fn is_covered(&self, linked: &Linked) -> bool {
         match self.found {

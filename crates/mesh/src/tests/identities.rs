@@ -95,6 +95,15 @@ fn old_links_take_turns_to_prove_new_keys_and_keep_their_standing_meanwhile() {
 }
 
 #[test]
+fn a_node_with_no_state_gives_old_keys_no_grace() {
+    let mut nodes = full_mesh(&[0, 1]);
+    nodes[0].mesh.extend_schedule([committee(1, Suite::HYBRID), committee(2, Suite::LATTICE)]);
+    assert!(nodes[0].mesh.routes.contains_key(&validator(1)));
+    nodes[0].mesh.end_grace();
+    assert!(!nodes[0].mesh.routes.contains_key(&validator(1)));
+}
+
+#[test]
 fn a_node_two_eras_behind_is_a_guest_among_guests_until_it_learns_the_schedule() {
     let eras = || [committee(1, Suite::HYBRID), committee(2, Suite::LATTICE)];
     let mut nodes = unlinked_mesh(&[0, 1]);

@@ -129,7 +129,7 @@ impl Net {
             return;
         };
         outlook.commit_bound = outlook.commit_bound.filter(|_| self.may_vouch());
-        for word in self.barrier.act(now, &outlook) {
+        for word in self.barrier.act(now, &outlook, self.mesh.listed_validators()) {
             match word {
                 Word::Ask(validator, question) => self.mesh.ask_height(validator, question),
                 Word::Tell(peer, nonce, height) => self.mesh.tell_height(peer, nonce, height),
@@ -145,7 +145,12 @@ impl Net {
             }
             Command::Links(notice) => self.tell_links(notice),
             Command::Send(to, message) => self.mesh.send(to, &message),
-            Command::Committees(committees) => self.mesh.extend_schedule(committees),
+            Command::Committees(committees) => {
+                self.mesh.extend_schedule(committees);
+                if self.replica.outlook().is_none() {
+                    self.mesh.end_grace();
+                }
+            }
             Command::Loaded => self.mesh.end_loading(),
             Command::Read(passed) => self.barrier.add_read(passed),
             Command::Stop => {

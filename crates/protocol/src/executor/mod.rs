@@ -352,6 +352,7 @@ impl Executor {
                 hash,
                 earliest_ms,
                 clock_ms: state.last_clock_ms(),
+                seats: state.governance().seats().clone(),
                 schedule,
                 occupant,
                 leaders,

@@ -21,8 +21,9 @@ pub struct Inquiries {
     unproved: BTreeMap<ValidatorId, Box<Answer>>,
     /// These wait for the end of a group of inputs, which may show that the chain has moved on.
     pub verified: Vec<VerifiedAnswer>,
-    /// How many answers each peer may still send.
-    owed: BTreeMap<ValidatorId, u32>,
+    /// How many answers each peer may still send as a voter, and apart from those as a process that does not
+    /// vote. A machine that it has left answers too.
+    owed: BTreeMap<(ValidatorId, bool), u32>,
     next: Duration,
     /// The attempt that was last put to the peers.
     attempt: u64,
@@ -32,19 +33,21 @@ pub struct Inquiries {
 
 impl Inquiries {
     pub fn ask(&mut self, peer: ValidatorId, cx: &mut Context) {
-        let owed = self.owed.entry(peer).or_default();
-        *owed = (*owed + 1).min(MAX_ANSWERS_OWED);
+        for voting in [false, true] {
+            let owed = self.owed.entry((peer, voting)).or_default();
+            *owed = (*owed + 1).min(MAX_ANSWERS_OWED);
+        }
         cx.fx.send(to(peer), Consensus::Inquiry(cx.core.inquiry()));
     }
 
     /// Returns the answer if it is owed, and can be verified now.
     pub fn receive(&mut self, answer: Box<Answer>, cx: &Context) -> Option<Box<Answer>> {
-        let Report { signer, open_height, ref shown, .. } = answer.report;
+        let Report { signer, open_height, voting, ref shown, .. } = answer.report;
         let most = if cx.core.is_settled() { MAX_SHOWN_ONCE_SETTLED } else { Report::MAX_SHOWN };
         if !cx.core.inquiry().is_answered_by(&answer.report) || shown.len() > most {
             return None;
         }
-        *self.owed.get_mut(&signer).filter(|owed| **owed > 0)? -= 1;
+        *self.owed.get_mut(&(signer, voting)).filter(|owed| **owed > 0)? -= 1;
         if open_height <= cx.core.height() {
             return Some(answer);
         }
@@ -111,12 +114,15 @@ fn is_urgent(cx: &Context) -> bool {
     !cx.core.is_voting() || !cx.core.is_caught_up() || cx.core.is_record_lost()
 }
 
-/// A follower or a standby may be linked to too few voters for a quorum of answers. Then it goes by
-/// most of its peers, once a quorum has certified the very height at which they said that they vote.
+/// A follower or a standby may get no quorum of answers. Then it goes by most of its peers that vote, once
+/// a quorum has certified the very height at which they said so. If its peers could give it that quorum,
+/// those must also weigh a third.
 fn has_passed_its_few_peers(VoteSet { committee, height, .. }: &VoteSet, cx: &Context) -> bool {
-    let voting = cx.peers.validators().filter(|(_, link)| link.voting).map(|(id, _)| id);
-    let since = cx.peers.validators().filter_map(|(_, link)| link.voting_since);
-    2 * since.filter(|since| since < height).count() > cx.peers.validators().count()
+    let voting = || cx.peers.validators().filter(|(_, link)| link.voting);
+    let passed = || voting().filter(|(_, link)| link.voting_since.is_some_and(|it| it < *height));
+    let weight = committee.weight_of(passed().map(|(id, _)| id));
+    2 * passed().count() > voting().count()
         && !cx.core.is_superseded()
-        && !committee.is_quorum(committee.weight_of(voting))
+        && !(committee.is_quorum(committee.weight_of(voting().map(|(id, _)| id)))
+            && weight.is_under_a_third_of(committee.total_weight()))
 }

@@ -49,6 +49,7 @@ use keyturn_crypto::{Hash, Keys};
 use keyturn_ledger::Batch;
 use keyturn_mempool::{Ahead, BatchStore, Drafts, Limits, OwnLane, PreVerifying};
 pub use outlook::Outlook;
+pub(crate) use tuning::PROCESSES_ANSWERED;
 pub use tuning::Tuning;
 
 use self::attendance::RollCall;

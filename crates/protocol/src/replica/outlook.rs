@@ -1,6 +1,7 @@
 //! What a shell needs to find out, with its peers, whether the chain has a block that this node lacks.
 
 use keyturn_chain::{Ballot, Committee, Height, ValidatorId};
+use keyturn_governance::Seats;
 
 use super::Replica;
 
@@ -10,6 +11,7 @@ pub struct Outlook<'a> {
     pub tip: Height,
     /// The committee that decides the block after `tip`.
     pub committee: &'a Committee,
+    pub seats: &'a Seats,
     /// The validator that its peers take it for. A follower or a standby has none.
     pub validator: Option<ValidatorId>,
     /// As [`Replica::commit_bound`] gives it.
@@ -20,10 +22,12 @@ pub struct Outlook<'a> {
 impl Replica {
     /// `None` until a height is open.
     pub fn outlook(&self) -> Option<Outlook<'_>> {
-        let open = &self.rounds.as_ref()?.vote_set;
+        let rounds = self.rounds.as_ref()?;
+        let open = &rounds.vote_set;
         Some(Outlook {
             tip: open.height.back(1),
             committee: &open.committee,
+            seats: &rounds.tip.seats,
             validator: self.cx.lane(),
             commit_bound: self.commit_bound(),
             linked: self.cx.peers.validators().map(|(id, _)| id).collect(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keyturn_chain::{Height, ValidatorId};
 
-use super::tuning::{ANSWER_GAP, MAX_CHECKS, MAX_ROUND_TRIP, NEAR_BLOCKS};
+use super::tuning::{ANSWER_GAP, MAX_CHECKS, MAX_ROUND_TRIP, NEAR_BLOCKS, PROCESSES_ANSWERED};
 use crate::effects::Effects;
 use crate::{Peer, Task};
 
@@ -191,6 +191,8 @@ impl Peers {
 
     pub fn may_answer(&mut self, peer: Peer, kind: Costly, now: Duration) -> bool {
         let next = self.links.get_mut(&peer).map(|link| &mut link.next_answer[kind as usize]);
-        next.filter(|next| now >= **next).map(|next| *next = now + ANSWER_GAP).is_some()
+        let saved = if matches!(kind, Costly::Inquiry) { PROCESSES_ANSWERED - 1 } else { 0 };
+        let spend = |next: &mut Duration| *next = now.max(*next) + ANSWER_GAP;
+        next.filter(|next| now + ANSWER_GAP * saved >= **next).map(spend).is_some()
     }
 }

@@ -52,9 +52,10 @@ impl Repair {
         let stalls_at = quiet_from + cx.pacemaker.loss_timeout();
         let stalled = cx.fx.reached(stalls_at);
         // Validators that die in mid-vote can complete a certificate for some of their peers only.
-        let left_out = cx.fx.reached(quiet_from + cx.pacemaker.to_prepared.typical())
-            && rounds.vote_set.certificates.committed().is_none()
-            && rounds.vote_set.has_votes_ahead(rounds.round);
+        let has_waited = cx.fx.reached(quiet_from + cx.pacemaker.to_prepared.typical());
+        let left_out = rounds.vote_set.certificates.committed().is_none()
+            && rounds.vote_set.has_votes_ahead(rounds.round)
+            && (has_waited || (cx.core.is_voting() && !rounds.is_linked_to_a_quorum(cx)));
         if (behind || stalled || left_out)
             && cx.fx.every(&mut self.next_ask, ASK_CERTIFICATES_EVERY)
         {

@@ -358,6 +358,8 @@ pub const EXCUSED_BLOCKS: u64 = 6;
 pub const MAX_CHECKS: u32 = 64;
 /// The least time between two costly answers of one kind to one peer.
 pub const ANSWER_GAP: Duration = ms(100);
+/// So many of a validator's processes may ask at once, since a machine that it has left may still run.
+pub const PROCESSES_ANSWERED: u32 = 3;
 /// A node that is no more than this many blocks behind holds their batches.
 pub const NEAR_BLOCKS: u64 = 2;
 /// Keeps a wild measure from upsetting the pace.

@@ -42,8 +42,10 @@ pub struct Barrier {
 struct Inquiry {
     question: Question,
     waiters: Waiters,
-    /// The lowest that each validator has named. Any of its answers would do.
+    /// The lowest that each validator has named. Any answer of the process with its seat would do.
     bounds: BTreeMap<ValidatorId, Height>,
+    /// The answers that have come since the last look.
+    unweighed: Vec<(ValidatorId, Height)>,
     asks_at: Duration,
 }
 
@@ -67,7 +69,7 @@ impl Barrier {
 
     pub fn note_answer(&mut self, from: ValidatorId, nonce: u64, bound: Height) {
         if let Some(inquiry) = self.inquiry.as_mut().filter(|it| it.question.nonce == nonce) {
-            inquiry.note(from, bound);
+            inquiry.unweighed.push((from, bound));
         }
     }
 
@@ -79,8 +81,13 @@ impl Barrier {
         }
     }
 
-    /// Call it after each group of inputs.
-    pub fn act(&mut self, now: Duration, outlook: &Outlook<'_>) -> Vec<Word> {
+    /// Call it after each group of inputs. `listed` are the linked validators that the operator has named.
+    pub fn act(
+        &mut self,
+        now: Duration,
+        outlook: &Outlook<'_>,
+        listed: &[ValidatorId],
+    ) -> Vec<Word> {
         if self.inquiry.is_none() && !self.next.is_empty() && now >= self.next_begins {
             self.next_begins = now + LEAST_GAP.max(GAP_FOR_EACH_PEER * outlook.linked.len() as u32);
             self.inquiry = Some(Inquiry::new(mem::take(&mut self.next), outlook, now));
@@ -89,9 +96,10 @@ impl Barrier {
         if let Some((me, bound)) = outlook.validator.zip(outlook.commit_bound)
             && inquiry.question.wanted == Bound::OwnCommits
         {
-            inquiry.note(me, bound);
+            inquiry.unweighed.push((me, bound));
         }
-        if inquiry.has_passed(outlook) {
+        inquiry.weigh(outlook);
+        if inquiry.has_passed(outlook, listed) {
             return inquiry.waiters.release(outlook.tip);
         }
         let mut words = Vec::new();
@@ -114,23 +122,35 @@ impl Inquiry {
     fn new(waiters: Waiters, outlook: &Outlook<'_>, now: Duration) -> Self {
         let wanted = if outlook.validator.is_some() { Bound::OwnCommits } else { Bound::Chain };
         let question = Question { nonce: rand::random(), wanted };
-        Self { question, waiters, bounds: BTreeMap::new(), asks_at: now }
+        Self { question, waiters, bounds: BTreeMap::new(), unweighed: Vec::new(), asks_at: now }
     }
 
-    fn note(&mut self, from: ValidatorId, bound: Height) {
-        self.bounds.entry(from).and_modify(|held| *held = bound.min(*held)).or_insert(bound);
+    /// A machine that its validator has left still answers, but names a height from before the move.
+    fn weigh(&mut self, Outlook { seats, validator, .. }: &Outlook<'_>) {
+        let counts = |id: ValidatorId, bound: Height| {
+            Some(id) == *validator || seats.occupant(id).is_none_or(|it| bound >= it.since)
+        };
+        self.bounds.retain(|id, bound| counts(*id, *bound));
+        for (id, bound) in self.unweighed.drain(..).filter(|(id, bound)| counts(*id, *bound)) {
+            self.bounds.entry(id).and_modify(|held| *held = bound.min(*held)).or_insert(bound);
+        }
     }
 
-    fn has_passed(&self, Outlook { tip, committee, linked, .. }: &Outlook<'_>) -> bool {
+    fn has_passed(
+        &self,
+        Outlook { tip, committee, .. }: &Outlook<'_>,
+        listed: &[ValidatorId],
+    ) -> bool {
         let reached = self.bounds.iter().filter(|(_, bound)| *bound <= tip).map(|(id, _)| *id);
-        let (count, weight) = (reached.clone().count(), committee.weight_of(reached));
+        let weight = committee.weight_of(reached.clone());
         match self.question.wanted {
             Bound::OwnCommits => committee.is_quorum(weight),
             // A third of the weight includes an honest validator. A node that is linked to less
-            // has only its peers' word for anything.
+            // has only the word of the peers that its operator chose.
             Bound::Chain => {
+                let count = reached.filter(|id| listed.contains(id)).count();
                 !weight.is_under_a_third_of(committee.total_weight())
-                    || (count > 0 && 2 * count >= linked.len())
+                    || (count > 0 && 2 * count >= listed.len())
             }
         }
     }

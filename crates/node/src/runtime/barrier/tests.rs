@@ -1,5 +1,6 @@
-use keyturn_chain::{Committee, Founder, Genesis, Weight};
+use keyturn_chain::{Committee, Founder, Genesis, SeatId, Weight};
 use keyturn_crypto::{Scheme, SecretKey, Signer};
+use keyturn_governance::Seats;
 
 use super::*;
 
@@ -9,6 +10,8 @@ struct Asker {
     committee: Committee,
     validator: Option<ValidatorId>,
     linked: Vec<ValidatorId>,
+    listed: Vec<ValidatorId>,
+    seats: Seats,
     tip: Height,
     now: Duration,
 }
@@ -26,6 +29,8 @@ impl Asker {
             committee: genesis.committee(),
             validator,
             linked: (1..=peers).map(ValidatorId).collect(),
+            listed: (1..=peers).map(ValidatorId).collect(),
+            seats: Seats::default(),
             tip: Height(10),
             now: Duration::ZERO,
         }
@@ -38,7 +43,9 @@ impl Asker {
     fn act(&mut self) -> Vec<Word> {
         let (tip, validator, linked) = (self.tip, self.validator, self.linked.clone());
         let (committee, commit_bound) = (&self.committee, validator.map(|_| tip));
-        self.barrier.act(self.now, &Outlook { tip, committee, validator, commit_bound, linked })
+        let outlook =
+            Outlook { tip, committee, seats: &self.seats, validator, commit_bound, linked };
+        self.barrier.act(self.now, &outlook, &self.listed)
     }
 
     fn read(&mut self) -> oneshot::Receiver<Height> {
@@ -125,4 +132,34 @@ fn it_stops_asking_once_nobody_waits() {
     drop((read, asker.read()));
     asker.now += FORGET_PEER_AFTER;
     assert_eq!((asker.act(), asker.barrier.wake_at()), (vec![], None));
+}
+
+#[test]
+fn validators_that_a_follower_has_not_listed_count_only_by_their_weight() {
+    for honest in [&[(1, 10)], &[(4, 10)]] {
+        let mut asker = Asker::new(None, 4);
+        asker.listed.truncate(1);
+        let mut read = asker.read();
+        let (_, question) = asker.asks();
+        asker.hear(question, &[(2, 10), (3, 10)]);
+        assert!(read.try_recv().is_err());
+        asker.hear(question, honest);
+        assert!(read.try_recv().is_ok());
+    }
+}
+
+#[test]
+fn a_machine_that_its_validator_has_left_confirms_no_read() {
+    let mut asker = Asker::validator();
+    asker.seats.give(ValidatorId(4), SeatId(Default::default()), Height(8));
+    let mut read = asker.read();
+    let (_, question) = asker.asks();
+    asker.hear(question, &[(1, 10), (2, 10), (3, 10), (4, 7)]);
+    assert!(read.try_recv().is_err());
+    assert_eq!(asker.asks().0, [4, 5, 6]);
+    asker.hear(question, &[(4, 11), (4, 7)]);
+    assert!(read.try_recv().is_err());
+    asker.tip = Height(11);
+    asker.act();
+    assert_eq!(read.try_recv(), Ok(Height(11)));
 }

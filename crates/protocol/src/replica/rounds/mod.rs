@@ -180,6 +180,14 @@ impl Rounds {
         }
     }
 
+    /// Otherwise it must ask for each certificate, and a wait for that would lengthen the next wait.
+    pub fn is_linked_to_a_quorum(&self, cx: &Context) -> bool {
+        let (committee, linked) =
+            (&self.vote_set.committee, cx.peers.validators().map(|(id, _)| id));
+        committee
+            .is_quorum(committee.weight_of(linked.filter(|id| Some(*id) != cx.me).chain(cx.me)))
+    }
+
     /// Takes a certificate. It `is_stored` if it comes from this node's own record.
     pub fn on_certificate(&mut self, held: Certified, is_stored: bool, cx: &mut Context) {
         let Statement { height, round, ballot } = held.statement;

@@ -8,6 +8,7 @@ use keyturn_consensus::{AnswerRequest, Input as CoreInput, NoticeRequest, VoteRe
 use keyturn_ledger::Bundle;
 use keyturn_storage::{Denied, Guard, Log, Record};
 
+use crate::replica::PROCESSES_ANSWERED;
 use crate::{Block, Consensus, Done, Draft, Input, Message, Outgoing, Peer, Proposal, To};
 
 /// Records, and the messages that may leave only once those are on disk.
@@ -62,7 +63,7 @@ impl Gated {
         self.waiting.extend(later.waiting);
     }
 
-    /// Takes out the answers that should wait for a later [`Self::persist`], since their suite signs
+    /// Takes out the answers that should wait for a later [`Self::persist`], since their keys sign
     /// slowly. Such answers go one at a time, validators' first, and only while nothing else waits.
     pub fn defer_slow_answers(&mut self) -> Option<Self> {
         let is_slow =
@@ -70,9 +71,13 @@ impl Gated {
         let mut slow: Vec<(To, AnswerRequest)> = Vec::new();
         for waiting in self.waiting.extract_if(.., is_slow) {
             let Waiting::Answer(to, request) = waiting else { unreachable!("it was picked") };
-            // A peer's newest answer takes the place of its last, so the queue has a bound.
-            match slow.iter_mut().find(|(earlier, _)| *earlier == to) {
-                Some(held) => held.1 = request,
+            // A process's newest answer takes the place of its last, so the queue has a bound.
+            let is_full =
+                slow.iter().filter(|it| it.0 == to).count() >= PROCESSES_ANSWERED as usize;
+            let process = |it: &AnswerRequest| it.report().inquiry.nonce;
+            let own = slow.iter().position(|it| it.0 == to && process(&it.1) == process(&request));
+            match own.or_else(|| slow.iter().rposition(|it| is_full && it.0 == to)) {
+                Some(at) => slow[at].1 = request,
                 None => slow.push((to, request)),
             }
         }
@@ -84,14 +89,31 @@ impl Gated {
         (slow.len() > 0).then(|| Self { waiting: slow.collect(), ..Self::default() })
     }
 
+    /// A signer that is slower than the blocks would otherwise fall ever further behind. Peers still
+    /// take a vote of the height before as a sign of life.
+    fn drop_outdated_votes(&mut self) -> Released {
+        let request = |waiting: &Waiting| match waiting {
+            Waiting::Vote(it) => Some((it.request.statement(), it.request.warrant())),
+            _ => None,
+        };
+        let newest = self.waiting.iter().filter_map(request).map(|(it, _)| it.height).max();
+        let mut released = Released::default();
+        self.waiting.retain(|waiting| {
+            let outdated = request(waiting).filter(|(it, _)| Some(it.height.next()) < newest);
+            outdated.map(|(it, warrant)| released.tell(CoreInput::Refused(it, warrant))).is_none()
+        });
+        released
+    }
+
     /// Signs and writes. It waits for the disk, and for a signer.
-    pub fn persist(self, guard: &mut Guard, log: &mut impl Log) -> io::Result<Released> {
+    pub fn persist(mut self, guard: &mut Guard, log: &mut impl Log) -> io::Result<Released> {
         if self.forgets_earlier_ids {
             guard.forget_earlier_ids(log)?;
         }
         if let Some(lost) = self.lost {
             log.set_lost(lost)?;
         }
+        let mut released = self.drop_outdated_votes();
         let requests = self.waiting.iter().filter_map(|waiting| match waiting {
             Waiting::Vote(Casting { request, .. }) => {
                 Some((request.statement(), request.warrant(), |_: &[Vote]| request.sign()))
@@ -99,7 +121,6 @@ impl Gated {
             _ => None,
         });
         let mut outcomes = guard.sign(log, self.records, requests)?.into_iter();
-        let mut released = Released::default();
         for waiting in self.waiting {
             match waiting {
                 Waiting::Send(to, message) => released.send(to, message),
@@ -160,3 +181,6 @@ impl Released {
         self.inputs.push(Input::Message(me, message));
     }
 }
+
+#[cfg(test)]
+mod tests;

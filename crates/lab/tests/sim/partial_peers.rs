@@ -1,0 +1,96 @@
+//! Peers that run twice, do not vote, do not answer or cannot reach each other.
+
+use std::time::Duration;
+
+use keyturn_crypto::ProtocolVersion;
+use keyturn_lab::sim::{Effect, Kind, Rule, Setup, Simulation};
+use keyturn_protocol::Standing;
+
+use crate::{ALL, running_with, seconds};
+
+fn seated(seed: u64, validators: usize) -> Simulation {
+    let setup = Setup { version: ProtocolVersion::V5, outliers: false, ..Setup::new(validators) };
+    let mut network = running_with(seed, setup);
+    network.wait_for(|network| (0..validators).all(|node| network.holds_seat(node)));
+    network
+}
+
+/// Validator 3 moves to a machine whose messages take 30 ms longer than its old one's.
+fn with_a_move(seed: u64) -> (Simulation, usize) {
+    let mut network = seated(seed, 4);
+    network.kill(3);
+    let moved = network.copy_home(3);
+    network.impose(Rule::new(moved, ALL, Effect::Lag(Duration::from_millis(30))));
+    network.start(moved);
+    network.wait_until_voting(moved);
+    (network, moved)
+}
+
+#[test]
+fn a_halt_ends_though_a_left_machine_asks_each_question_just_before_the_present_one() {
+    for seed in 0..20 {
+        let (mut network, moved) = with_a_move(seed);
+        network.run_until(network.height() + 3);
+        network.kill([0, moved]);
+        network.run_for(seconds(5));
+        let halted = network.height();
+        network.start([3, moved]);
+        let took = network.wait_for(|network| network.height() > halted);
+        assert!(took < seconds(15), "seed {seed}: {took:?}");
+    }
+}
+
+#[test]
+fn a_wiped_validator_returns_though_anothers_left_machine_answers_first() {
+    for seed in 0..20 {
+        let (mut network, _) = with_a_move(seed);
+        network.start(3);
+        network.wait_for(|network| network.status(3).standing == Standing::Twin);
+        network.kill(0);
+        network.wipe(0);
+        network.start(0);
+        let took = network.wait_until_voting(0);
+        assert!(took < seconds(10), "seed {seed}: {took:?}");
+    }
+}
+
+#[test]
+fn blocks_keep_their_pace_in_a_bare_quorum_with_one_failed_link() {
+    let mut network = seated(1, 4);
+    network.kill(3);
+    network.impose(Rule::new(1, 2, Effect::Sever).both_ways());
+    network.run_for(seconds(120));
+    let before = network.height();
+    network.run_for(seconds(60));
+    // A round that either end of the link leads is lost, so a block takes about a second.
+    assert!(network.height() >= before + 45, "{before} to {}", network.height());
+}
+
+fn add_standby(network: &mut Simulation) -> usize {
+    network.stop(0);
+    network.wait_for(|network| !network.is_up(0));
+    let standby = network.add_standby(0);
+    network.start(0);
+    network.wait_until_voting(0);
+    standby
+}
+
+#[test]
+fn a_standby_catches_up_though_one_of_its_two_peers_does_not_vote() {
+    let (mut network, moved) = with_a_move(1);
+    let standby = add_standby(&mut network);
+    network.start(3);
+    network.impose(Rule::new(standby, [0, 1, moved], Effect::Sever).both_ways());
+    network.start(standby);
+    assert!(network.wait_for(|network| network.status(standby).caught_up) < seconds(10));
+}
+
+#[test]
+fn a_standby_catches_up_though_one_of_a_bare_quorum_of_peers_never_answers() {
+    let mut network = seated(1, 4);
+    let standby = add_standby(&mut network);
+    network.impose(Rule::new(standby, 0, Effect::Sever).both_ways());
+    network.impose(Rule::lose(3, standby).of_kinds([Kind::Recovery]));
+    network.start(standby);
+    assert!(network.wait_for(|network| network.status(standby).caught_up) < seconds(10));
+}

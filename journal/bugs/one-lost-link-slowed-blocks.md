@@ -1,0 +1,17 @@
+# One lost link made each block slower than the last
+
+**Found by** a tester of the known issues. With one of four validators down and the link between two others cut, blocks came to take up to 22 s.
+
+**Cause.** A node that lacks a certificate waits for the typical time to one before it asks. That wait was then measured as part of the next typical time.
+
+**Fix.** A voter whose links are no quorum can form no certificate, and so asks as soon as a peer's vote shows that there is one.
+
+| Option | Why not |
+|---|---|
+| Take no measure from a certificate that came whole | On paper: a node whose estimate is too short would always ask first, and never learn better. On a thin link each answer is costly |
+
+**A wrong guess.** I expected a block a second, and wrote that into the new story. It gave 55 a minute, since a round that either end of the cut link leads is still lost. The story asks for 45. Before the fix it gave 9.
+
+**What is left.** A needed validator that keeps its link but sends its votes to only some peers was not tried.
+
+**Test.** `blocks_keep_their_pace_in_a_bare_quorum_with_one_failed_link`.
