@@ -130,7 +130,8 @@ impl Reader {
         .await?
     }
 
-    fn floor_of(&self, sender: &AccountId) -> Result<Option<u64>, ApiError> {
+    /// `None` unless `sender` is dated.
+    pub fn floor_of(&self, sender: &AccountId) -> Result<Option<u64>, ApiError> {
         self.ledger(|at| Some(at.state.account(sender)?.standing.floor()?.at(at.height.next())))
     }
 

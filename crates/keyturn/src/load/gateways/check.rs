@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use futures_util::{StreamExt, stream};
-use keyturn_chain::{Entry, Height, Outcome as Verdict, Reference, Role};
+use keyturn_chain::{Entry, Height, Outcome as Verdict, Reference};
 use keyturn_client::Light;
 
 use crate::load::{Fate, Outcome, Row};
@@ -62,7 +62,7 @@ impl<'a> Books<'a> {
     }
 
     fn enter(&mut self, entry: &Entry) {
-        let known = self.rows.get_mut(&entry.reference).filter(|_| entry.role != Role::Receiver);
+        let known = self.rows.get_mut(&entry.reference).filter(|_| entry.role.is_senders());
         let Some((row, is_shown)) = known else { return };
         let fate = if entry.outcome == Verdict::Settled { Fate::Settled } else { Fate::Rejected };
         let fault = match row.outcome {
@@ -86,7 +86,7 @@ impl<'a> Books<'a> {
 
 #[cfg(test)]
 mod tests {
-    use keyturn_chain::{AccountId, Amount, Details, TransferId};
+    use keyturn_chain::{AccountId, Amount, Details, Role, TransferId};
 
     use super::*;
 

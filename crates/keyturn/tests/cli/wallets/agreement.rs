@@ -10,7 +10,7 @@ use super::fates::{now, with_dated_bank};
 use super::files_of_payments::write;
 use super::{balance, shell, with_bank};
 use crate::current_state::frozen;
-use crate::operators::{activation, api, pass};
+use crate::operators::{activation, api, get, pass};
 use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, quick};
 
@@ -88,6 +88,12 @@ fn a_logged_use_of_a_reference_hides_no_dated_one() {
     let paid = sandbox.ok(&format!("{pay} {}", now(&sandbox)));
     let found = sandbox.ok("receipt get --from bank --reference A");
     assert_eq!((&found["id"], found["outcomes"].as_array().unwrap().len()), (&paid["id"], 2));
+    crate::support::wait_blocks(&net, 0, 42);
+    let [sender, reference] = ["sender", "reference"].map(|it| paid[it].as_str().unwrap());
+    assert_eq!(
+        get(&net, 0, &format!("/v1/accounts/{sender}/references/{reference}"))["id"],
+        paid["id"]
+    );
 }
 
 #[test]

@@ -241,3 +241,19 @@ fn a_payment_under_a_quoted_reference_does_not_pass_for_the_bare_one() {
         async { Ok(sandbox.light(&net).lookup_as(bank, &tax, &Default::default()).await?) };
     assert!(matches!(block_on(look_up).unwrap(), keyturn_client::Lookup::Absent { .. }));
 }
+
+#[test]
+fn an_acceptance_that_no_block_has_room_for_is_sent_again_alone() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let made = sandbox.ok("transfer --from test:1 --to bank --amount 1 --hold 600 --reference H");
+    let refusal = JointProgress::Failed(vec![(0, ErrorCode::TooLarge.because("it has no room"))]);
+    let refusal = Fault::Times(3, Fault::Begin(keyturn_api::frames::frame(&refusal)).into());
+    let relay = Relay::new(&net.network.apis()[0], "/v1/transfers?", refusal);
+    let answer = block_on(async {
+        let client = Client::start(light_of(&net, &relay));
+        let teller = Teller::open(&client, Wallet::open(&sandbox.path("bank"))?).await?;
+        let (hold, _) = client.light().hold(made["id"].as_str().unwrap().parse()?).await?;
+        Ok(teller.accept(&hold).await)
+    });
+    assert!(is_settled_now(&answer.unwrap()));
+}

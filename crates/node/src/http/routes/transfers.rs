@@ -230,8 +230,8 @@ pub async fn reference(
     let from = query.from.unwrap_or_default();
     let (tip, held) = reader.ledger(|at| (at.height, at.state.find(&sender, &reference)))?;
     let held = match held {
-        // That is the last use, and spares a search of all history.
-        None => reader
+        // In a lasting account that is the last use, and spares a search of all history.
+        None if reader.floor_of(&sender)?.is_none() => reader
             .prove_uses(sender, vec![reference])
             .await
             .ok()
