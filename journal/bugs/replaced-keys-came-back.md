@@ -18,6 +18,7 @@ writes `replaced` into its `account.json`, which earlier releases ignore.
 Reading the account's past rekeys from its statement would need no note. But nodes prune, and a rekey that races a thief must not wait for an archive.
 So Python does that only for keys that it did not generate. Its first fix took any key that the wallet lacked for a new one, but noted it only in memory.
 A tester then brought an erased key back from a backup, and had a really new one refused in a second process.
+The next try compared whole sets of keys, and so passed one key of a replaced hybrid pair.
 
 **Tests.** `test_new_power.py` takes both clients through the same cases.
 

@@ -186,3 +186,12 @@ def test_keys_from_a_file_are_taken_only_if_the_statement_shows_that_they_are_ne
         (new := Signer.generate("lattice")).save(tmp_path / "safe")
         bank.add(new)
         assert pruning.rekey(Wallet.load(bank.directory), new, "NEW").settled
+
+
+def test_one_key_of_a_replaced_pair_does_not_get_the_account(network, client, tmp_path):
+    bank = network.fund(tmp_path / "bank", "hybrid")
+    client.rekey(bank, new := Signer.generate("lattice"), "NEW", without_backup=True)
+    half = Signer.load(bank.directory / "keys/ml-dsa-65.0.key")
+    for wallet in (bank, Wallet(new, account=bank.account)):
+        with pytest.raises(KeyFileError, match="has replaced these keys"):
+            client.rekey(wallet, half, "BACK")

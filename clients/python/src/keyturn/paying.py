@@ -191,7 +191,7 @@ class _Run:
         orders = [intent.order(account.id, last_valid) for intent in intents]
         action = intents[0].action
         if isinstance(action, Rekey) and not self._wallet.knows_as_newer(action.keys, account.keys):
-            check_never_held(self._queries, account, action.keys)
+            check_never_held(self._queries, account, action.keys, self._wallet.first_keys)
         check_new_power(self._queries, account, action, is_own=True)
         has_bulks = self._queries.trust.committee.version >= 3
         if self.together:

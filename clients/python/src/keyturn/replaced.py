@@ -1,12 +1,13 @@
 """Keys that a rekey has replaced get no new power, since they may have been stolen."""
 
 import time
-from collections.abc import Sequence
-from itertools import product
+from collections.abc import Iterator, Sequence
+from itertools import chain, product
 
 from .accounts import Role
 from .deadline import Deadline
 from .errors import Invalid, KeyFileError, NodeError, Timeout
+from .keys import PublicKey
 from .owners import Identity, Joint, Owner
 from .parallel import for_each
 from .queries import Queries
@@ -51,15 +52,17 @@ def check_unreplaced(queries: Queries, sender: Account, owner: Owner, is_own: bo
     for_each(_identities(queries, sender, firsts), check, queries.deadline())
 
 
-def check_never_held(queries: Queries, account: Account, keys: Owner) -> None:
-    """Proves by the account's whole statement that it has not had these keys before."""
-    pages = queries.pages(account.id, 0, account.height)
-    entries = (it for page in pages for it in page.entries)
-    changes = (it for it in entries if it.role is Role.REKEYER and it.outcome.settled)
-    actions = (queries.receipt(it.transfer).order.action for it in changes)
+def check_never_held(queries: Queries, account: Account, keys: Owner, first: Owner | None) -> None:
+    """Proves by the account's whole statement that no former owner's keys include all of these.
+
+    `first` are its first keys, if its wallet knows them.
+    """
     try:
         were_first = any(it.account == account.id for it in _identities(queries, account, [keys]))
-        if were_first or any(isinstance(it, Rekey | Claim) and it.keys == keys for it in actions):
+        former = chain([first] if first else [], _owners(queries, account))
+        if were_first or any(
+            it != account.keys and _keys_of(keys) <= _keys_of(it) for it in former
+        ):
             raise KeyFileError("the account has replaced these keys; make new ones")
     except NodeError as error:
         if error.code != "pruned":
@@ -68,6 +71,22 @@ def check_never_held(queries: Queries, account: Account, keys: Owner) -> None:
             "the account may have replaced these keys in a block that the nodes have pruned. Name a "
             "node with an archive, or make new keys with Signer.generate"
         ) from error
+
+
+def _owners(queries: Queries, account: Account) -> Iterator[Owner]:
+    """All that orders have given it. Its first entry is its opening, unless it is in the genesis."""
+    pages = queries.pages(account.id, 0, account.height)
+    for place, entry in enumerate(it for page in pages for it in page.entries):
+        if entry.outcome.settled and (place == 0 or entry.role is Role.REKEYER):
+            action = queries.receipt(entry.transfer).order.action
+            if isinstance(action, Rekey | Claim) or (
+                isinstance(action, Open) and action.account == account.id
+            ):
+                yield action.keys
+
+
+def _keys_of(owner: Owner) -> set[PublicKey]:
+    return {key for holder in owner.holders for key in holder.keys}
 
 
 def _identities(queries: Queries, sender: Account, owners: Sequence[Owner]) -> list[Identity]:

@@ -39,7 +39,7 @@ class Wallet:
         self.account = account or signers[0].keys.account_id
         self.directory: Path | None = None
         self._token: Token | None = None
-        self._first_keys: Owner | None = signers[0].keys if signers and account is None else None
+        self.first_keys: Owner | None = signers[0].keys if signers and account is None else None
         self._has_added_keys = False
         self._prepared: Prepared | None = None
         for signer in signers:
@@ -65,7 +65,7 @@ class Wallet:
         identity = Identity(signer.keys, dated, asset)
         wallet = cls(signer, account=identity.account)
         _write_wallet(Path(directory), identity, signer, passphrase)
-        wallet._first_keys = signer.keys
+        wallet.first_keys = signer.keys
         return wallet._stored_in(directory, passphrase)
 
     @classmethod
@@ -100,7 +100,7 @@ class Wallet:
         """Reads what `create` or `keyturn account new` made. For a token, `passphrase` is the PIN."""
         identity = _read_keys(Path(directory, "account.json"))
         wallet = cls(*_stored_signers(directory, passphrase), account=identity.account)
-        wallet._first_keys = identity.keys
+        wallet.first_keys = identity.keys
         return wallet._stored_in(directory, passphrase)
 
     @classmethod
@@ -114,17 +114,17 @@ class Wallet:
     @property
     def keys(self) -> Owner:
         """The public keys that open the account. As `read_keys`, it refuses replaced ones."""
-        if self.directory and self._first_keys and self._first_keys.account_id != self.account:
+        if self.directory and self.first_keys and self.first_keys.account_id != self.account:
             raise KeyFileError(f"the wallet {_NOT_PLAIN}")
-        if self._first_keys is None or self._first_keys.account_id != self.account:
+        if self.first_keys is None or self.first_keys.account_id != self.account:
             raise KeyFileError("the wallet does not know the keys that open its account")
-        if self._has_added_keys or self._has_replaced(self._first_keys):
+        if self._has_added_keys or self._has_replaced(self.first_keys):
             raise KeyFileError(f"{_REPLACED}. Client.account has the account's present keys")
-        return self._first_keys
+        return self.first_keys
 
     def require_unreplaced_in(self, new: Owner) -> None:
         """Refuses to give `new` an account if that has first keys which the wallet has replaced."""
-        if self._first_keys in new.holders and self._has_replaced(self._first_keys):
+        if self.first_keys in new.holders and self._has_replaced(self.first_keys):
             raise KeyFileError(_REPLACED)
 
     def holds(self, owner: Owner) -> bool:
@@ -185,7 +185,7 @@ class Wallet:
 
     def knows_as_newer(self, new: Owner, present: Owner) -> bool:
         """Whether it can tell that the account has not had `new` before its `present` keys."""
-        if present in (new, self._first_keys) or present.account_id == self.account:
+        if present in (new, self.first_keys) or present.account_id == self.account:
             return True
         notes = (self._prepared, Prepared.read(self.directory) if self.directory else None)
         own = {
@@ -265,7 +265,7 @@ class Wallet:
         """A key that release 0.2 put in a token may be another holder's."""
         if not isinstance(key, TokenKey) or key.has_known_owner:
             return True
-        return isinstance(self._first_keys, Keys) and key.public in self._first_keys.keys
+        return isinstance(self.first_keys, Keys) and key.public in self.first_keys.keys
 
     def _require_no_token(self) -> None:
         if self._token is not None:
