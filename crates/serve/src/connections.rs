@@ -105,6 +105,8 @@ pub struct Connection {
     active_at: Mutex<Instant>,
     evict: Notify,
     starts: Starts,
+    /// Held by its one piece that waits in each queue of the link, so that connections take turns.
+    pub(crate) in_queue: [tokio::sync::Mutex<()>; 3],
     state: OnceLock<Arc<dyn Any + Send + Sync>>,
 }
 
@@ -188,6 +190,7 @@ impl Connections {
             active_at: Mutex::new(Instant::now()),
             evict: Notify::new(),
             starts: Starts::new(|_| STARTS_A_ROUND),
+            in_queue: Default::default(),
             state: OnceLock::new(),
         });
         open.insert(connection.id, connection.clone());

@@ -51,9 +51,11 @@ impl HeldBody {
     fn poll_link(&mut self, bytes: usize, context: &mut Context<'_>) -> Poll<()> {
         let (all, Some(queue)) = (&self.connection.all, self.queue) else { return Poll::Ready(()) };
         if self.waiting.is_none() && !all.pace.try_send(queue, bytes) {
-            let all = all.clone();
-            self.waiting =
-                Some(JoinSet::from_iter([async move { all.pace.send(queue, bytes).await }]));
+            let connection = self.connection.clone();
+            self.waiting = Some(JoinSet::from_iter([async move {
+                let _turn = connection.in_queue[queue as usize].lock().await;
+                connection.all.pace.send(queue, bytes).await;
+            }]));
         }
         if let Some(waiting) = &mut self.waiting {
             ready!(waiting.poll_join_next(context));
@@ -102,6 +104,21 @@ mod tests {
 
     use super::super::connections::Connections;
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_with_many_answers_holds_another_up_for_one_piece() {
+        let sharing = crate::Sharing { mbit_s: 8.try_into().unwrap(), ..Default::default() };
+        let all = Connections::shared(2, sharing);
+        let [greedy, modest] = [(); 2].map(|()| all.accept([192, 0, 2, 1].into()));
+        let answer = |to: &Arc<Connection>| {
+            let body =
+                HeldBody::new(vec![7; 10_000].into(), Class::Read, to.clone(), to.open_request(0));
+            tokio::spawn(body.collect())
+        };
+        let (start, _many) = (tokio::time::Instant::now(), [&greedy; 1000].map(answer));
+        answer(&modest).await.unwrap().unwrap();
+        assert!(start.elapsed().as_millis() < 100, "{:?}", start.elapsed());
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_reader_gets_a_long_answer_whole_and_holds_it_until_the_end() {

@@ -5,8 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::HttpBody;
 use axum::extract::Request;
+use axum::http::HeaderValue;
+use axum::http::header::CACHE_CONTROL;
 use axum::response::Response;
+use bytes::Bytes;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -16,12 +20,14 @@ use keyturn_api::limits::MAX_REQUEST_BYTES;
 use tokio::net::{TcpListener, TcpStream};
 pub use tokio_rustls::TlsAcceptor;
 
-use super::connections::{Connection, Connections};
+use super::connections::{Charge, Connection, Connections};
 use super::held_body::HeldBody;
 
 const MAX_HEAD_BYTES: u32 = 16 << 10;
 /// About what a field of a head takes in memory, besides its text.
 const FIELD_OVERHEAD_BYTES: usize = 160;
+/// About what the library keeps of an answer until it has written its head.
+const UNWRITTEN_HEAD_BYTES: usize = 4 << 10;
 const MAX_STREAMS: u32 = 8192;
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 16 << 10;
@@ -122,8 +128,65 @@ fn answer(
     request.extensions_mut().insert(connection.clone());
     let handler = router.call(request);
     async move {
-        let Ok(response) =
+        let Ok(mut response) =
             connection.handle(class, handler).await.ok_or(io::ErrorKind::ConnectionAborted)?;
+        if response.body().is_end_stream() {
+            let charge = connection.charge(UNWRITTEN_HEAD_BYTES);
+            response.headers_mut().insert(CACHE_CONTROL, ChargedField::value(charge));
+        }
         Ok(response.map(|body| HeldBody::new(body, class, connection, overhead)))
+    }
+}
+
+/// The library drops an empty body at once, and keeps the head until the socket takes it. So a field of
+/// that head carries the charge.
+struct ChargedField {
+    _charge: Charge,
+}
+
+impl ChargedField {
+    fn value(_charge: Charge) -> HeaderValue {
+        let mut value = HeaderValue::from_maybe_shared(Bytes::from_owner(Self { _charge }))
+            .expect("it is ASCII");
+        // The table of header compression would keep any other value after it is written.
+        value.set_sensitive(true);
+        value
+    }
+}
+
+impl AsRef<[u8]> for ChargedField {
+    fn as_ref(&self) -> &[u8] {
+        b"no-store"
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    /// Time is paused, so it passes only once every task waits.
+    #[tokio::test(start_paused = true)]
+    async fn an_answer_with_no_body_counts_until_its_head_is_written() {
+        const COUNT: u32 = 6000;
+        let (all, moment) = (Connections::new(1), Duration::from_millis(1));
+        let connection = all.accept([192, 0, 2, 1].into());
+        let ((mut client, socket), router) =
+            (tokio::io::duplex(64), TowerToHyperService::new(Router::new()));
+        tokio::spawn(async move {
+            let service = service_fn(|request| answer(&router, connection.clone(), request));
+            builder().serve_connection(TokioIo::new(socket), service).await.is_ok()
+        });
+        client.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await.unwrap();
+        for stream in (0..COUNT).map(|it| (2 * it + 1).to_be_bytes()) {
+            let get = [&b"\0\0\x03\x01\x05"[..], &stream, b"\x82\x86\x84"].concat();
+            client.write_all(&get).await.unwrap();
+            sleep(moment).await;
+        }
+        assert!(all.held_bytes() > COUNT as usize / 2 * UNWRITTEN_HEAD_BYTES);
+        timeout(moment, client.read_to_end(&mut Vec::new())).await.unwrap_err();
+        assert!(all.held_bytes() < UNWRITTEN_HEAD_BYTES);
     }
 }

@@ -207,6 +207,13 @@ fn another_payment_under_an_old_txid_is_a_duplicate_and_a_resend_is_not() {
 }
 
 #[test]
+#[should_panic(expected = "it passes for a resend")]
+fn known_limit_another_payment_under_an_old_uetr_is_a_duplicate() {
+    let (bank, other) = (&Bank::usual(), edited("INV-1", "INV-2"));
+    assert_eq!(after(&order(bank, TRANSFER), bank, &other), "AM05", "it passes for a resend");
+}
+
+#[test]
 fn a_payment_with_no_mark_is_known_without_its_block() {
     let (bank, text) = (&Bank::usual(), edited(UETR, ""));
     let (mut old, again) = (order(bank, &text), bank.only(&text));

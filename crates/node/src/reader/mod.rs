@@ -157,14 +157,17 @@ impl Reader {
     ) -> Result<T, ApiError> {
         let _turn = self.turn.disk.lock().await;
         let shared = self.shared.clone();
-        self.queue.run(effort, move || work(&shared.handle.store)).await.map_err(|error| {
-            if error.kind() == io::ErrorKind::WouldBlock {
-                return ErrorCode::CatchingUp.because("the index is still being built");
-            }
-            tracing::error!(%error, "a read for the API failed");
-            // The cause names local files, which are no business of a client.
-            ErrorCode::Internal.because("the node cannot read its chain; its log has the cause")
-        })
+        self.queue.run(effort, move || work(&shared.handle.store)).await.map_err(failed_read)
+    }
+
+    /// As [`Self::slowly`], for a page of a statement.
+    pub async fn page<T: Send + 'static>(
+        &self,
+        effort: Effort,
+        work: impl FnOnce(&ChainStore) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let (_turn, shared) = (self.turn.disk.lock().await, self.shared.clone());
+        self.queue.run_page(effort, move || work(&shared.handle.store)).await.map_err(failed_read)
     }
 
     pub fn require_committed(&self, what: &str, height: Height) -> Result<(), ApiError> {
@@ -340,6 +343,15 @@ impl Recent {
         };
         self.evidence.get_or_init(encoded).clone()
     }
+}
+
+fn failed_read(error: io::Error) -> ApiError {
+    if error.kind() == io::ErrorKind::WouldBlock {
+        return ErrorCode::CatchingUp.because("the index is still being built");
+    }
+    tracing::error!(%error, "a read for the API failed");
+    // The cause names local files, which are no business of a client.
+    ErrorCode::Internal.because("the node cannot read its chain; its log has the cause")
 }
 
 pub fn lacks(what: &str, height: Height) -> ApiError {

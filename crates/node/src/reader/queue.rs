@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::priority::Priority;
 
@@ -28,10 +28,11 @@ impl Effort {
 /// When a job is due, and a number that tells it from others.
 type Key = (Instant, u64);
 
-#[derive(Default)]
 pub struct ReadQueue {
     jobs: Mutex<BTreeMap<Key, Box<dyn FnOnce() + Send>>>,
     has_jobs: Condvar,
+    /// The places among the jobs for pages that seem short, and for the others.
+    pages: [Semaphore; 2],
 }
 
 /// Takes a job back once nobody waits for it, so that clients who hang up leave no queue behind.
@@ -44,9 +45,15 @@ impl Drop for Queued<'_> {
 }
 
 impl ReadQueue {
+    fn new(threads: usize) -> Self {
+        // The one more has a page ready when a thread comes free.
+        let pages = [(); 2].map(|()| Semaphore::new(threads + 1));
+        Self { jobs: Mutex::default(), has_jobs: Condvar::new(), pages }
+    }
+
     /// Its threads run for as long as the process does.
     pub fn start(name: &str, threads: usize, priority: Priority) -> io::Result<Arc<Self>> {
-        let queue = Arc::<Self>::default();
+        let queue = Arc::new(Self::new(threads));
         for own in std::iter::repeat_n(queue.clone(), threads) {
             std::thread::Builder::new().name(name.to_owned()).spawn(move || own.work(priority))?;
         }
@@ -62,6 +69,17 @@ impl ReadQueue {
                 None => self.has_jobs.wait(&mut jobs),
             }
         }
+    }
+
+    /// As [`Self::run`], for a page of a statement. One block can make a page far longer than its
+    /// `effort`, so only a few are among the jobs at a time, and no other read waits for more.
+    pub async fn run_page<T: Send + 'static>(
+        &self,
+        effort: Effort,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let _place = self.pages[usize::from(effort.0 > Effort::MOST.0 / 10)].acquire().await;
+        self.run(effort, work).await
     }
 
     pub async fn run<T: Send + 'static>(
@@ -85,8 +103,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn few_pages_stand_before_another_read_however_many_wait() {
+        let queue = ReadQueue::new(2);
+        let mut pages = join_all((0..25).map(|_| queue.run_page(Effort::LEAST, || ())));
+        (&mut pages).now_or_never();
+        assert_eq!(queue.jobs.lock().len(), 3);
+    }
+
+    #[test]
     fn a_light_read_passes_heavy_ones_and_an_abandoned_one_never_runs() {
-        let (queue, ran) = (ReadQueue::default(), Arc::new(Mutex::new(Vec::new())));
+        let (queue, ran) = (ReadQueue::new(1), Arc::new(Mutex::new(Vec::new())));
         let read = |(number, effort)| {
             let ran = ran.clone();
             queue.run(effort, move || ran.lock().push(number))

@@ -242,6 +242,20 @@ fn a_dated_retry_with_another_time_or_route_never_pays_at_any_copy() {
 }
 
 #[test]
+#[should_panic(expected = "the retry has paid")]
+fn known_limit_a_dated_retry_with_another_time_never_pays_from_the_command_line() {
+    let (sandbox, net, _, _) = with_dated_bank();
+    let pay = || {
+        let created = keyturn_payments::period::now_ms();
+        format!("transfer --from bank --to test:1 --amount 1 --reference A --created {created}")
+    };
+    sandbox.ok(&pay());
+    wait_blocks(&net, 0, 45);
+    sandbox.run(&pay());
+    assert_eq!(balance(&sandbox), 999, "the retry has paid");
+}
+
+#[test]
 fn a_resend_signs_no_cancellation_again() {
     let (sandbox, _net) = with_bank(&quick(1));
     let gateway = start(&sandbox, "BBBBFRPP", "test:1");

@@ -91,7 +91,9 @@ pub fn router(app: Arc<App>) -> Router {
 
 /// A client's probes count as proofs, since it pays elsewhere if they are late.
 pub fn classify(method: &Method, uri: &Uri) -> Class {
-    let asks_for_bodies = || uri.query().is_some_and(|query| query.contains("transfers=true"));
+    // Any letter of that option can also be written with a percent sign.
+    let asks_for_bodies =
+        || uri.query().is_some_and(|it| it.contains("transfers=true") || it.contains('%'));
     match uri.path() {
         paths::TRANSFERS | paths::CONTROLS if method == Method::POST => Class::Payment,
         paths::READY | paths::HEALTH | paths::HANDOVERS | paths::HANDOVER_DIFFS => Class::Proof,

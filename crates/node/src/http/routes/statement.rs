@@ -104,7 +104,7 @@ impl Wanted {
         // The running hash ties each entry to a header of this node. Only if that fails are whole
         // bodies read and verified, which tells the store or the uploader what is damaged.
         let has_archive = reader.has_archive();
-        let on_disk = reader.slowly(Effort(self.limit.min(blocks as usize)), move |store| {
+        let on_disk = reader.page(Effort(self.limit.min(blocks as usize)), move |store| {
             let (blocks, read) = (AccountBlocks::on_disk(store, self.account), |blocks| {
                 self.page(blocks, copy.clone()).map(|page| self.render(page))
             });
