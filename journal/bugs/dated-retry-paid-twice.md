@@ -17,6 +17,9 @@ The index may lag by a quarter of a window, since the chain covers that span. Wi
 
 **Cost.** Each copy reads the whole statement, and keeps 16 bytes a payment. The first start takes as long as that reading. Each payment reads a few pages of each run of the index. The effect on the gateway's rate is not measured.
 
+**What the first version missed.** A tester of payments got two double payments from it. It took one node's `pruned` for final while another was down. And it began at the first page that a node could prove, which lies after the account's first two kept blocks.
+It now waits for every node, and reads whole blocks up to that page. For a quiet account, that can be all the blocks that nodes keep.
+
 **What remains.** References in blocks that were pruned before the index was made are unknown. The command line and the libraries keep no index, and pay such a retry after the window.
 
 **Tests.** `a_dated_retry_with_another_time_or_route_never_pays_at_any_copy`, `a_new_copy_knows_the_dated_references_that_pruning_has_left`.

@@ -5,6 +5,7 @@
 **Cause.** The memo had only the currency, amount and agent. ISO 20022 lets a bank use a `TxId` again after an agreed time.
 
 **Fix.** The memo of a transaction with no UETR ends in 32 bits of a hash of its `TxId` and `EndToEndId`. If the latter is `NOTPROVIDED`, the hash covers the customers. Another hash gives `AM05`.
+A tester of payments passed the first version with an `EndToEndId` that repeats the `TxId`, with Greek names, and with one member id in two clearing systems. The customers now count in the first case, such letters in the second, and the third gets no status.
 
 | Option | Verdict |
 |---|---|

@@ -4,7 +4,7 @@
 
 **Cause.** Each run drew a random reference, and only a local file tied it to the next run.
 
-**Fix.** A wallet derives the reference from the payment. The chain then refuses a repeat, and the command fails with `duplicate`. After a rejection it derives the next one. `--again` draws a random one, as before.
+**Fix.** A wallet derives the reference from the payment. The chain then refuses a repeat, and the command fails with `duplicate`. After a rejection, or a hold that ended unpaid, it derives the next one. `--again` draws a random one, as before.
 
 | Option | Verdict |
 |---|---|
@@ -14,6 +14,8 @@
 | Derive it, and fail on a repeat | Chosen. Only the runs that are truly ambiguous stop |
 
 **Cost.** A script that pays the same twice needs `--again` or references. Two equal runs that overlap on different machines make one payment, and both can report it.
-Before protocol version 5 the run reads the account's orders, as one with a reference does. If those are pruned it needs `--again`.
+The run reads the account's orders from before protocol version 5, as one with a reference does. If those are pruned it needs `--again`.
 
-**Test.** `a_transfer_with_no_reference_is_paid_once_though_no_note_of_it_is_left`.
+A tester of payments found that the first version called an expired hold made, and that after the raise its note blocked `--again`.
+
+**Tests.** `a_hold_with_no_reference_is_made_again_only_once_it_has_ended_unpaid`, `a_transfer_with_no_reference_is_paid_once_though_no_note_of_it_is_left`.

@@ -96,6 +96,12 @@ impl Directory {
         }
     }
 
+    /// The accounts of the agent's first id, in any clearing system.
+    pub(crate) fn namesakes(&self, agent: &Agent) -> Vec<AccountId> {
+        let systems = agent.ids().next().and_then(|id| self.accounts.get(id));
+        systems.into_iter().flat_map(HashMap::values).copied().collect()
+    }
+
     pub(crate) fn only_agent(&self, account: &AccountId) -> Option<&Listed> {
         self.agents.get(account)?.iter().exactly_one().ok()
     }

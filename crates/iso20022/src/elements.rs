@@ -16,7 +16,8 @@ pub(crate) enum Text {
     Essential,
     /// Only a transaction with no outcome yet needs this to be readable.
     Condition,
-    /// It helps to tell two payments apart. Only its ASCII letters and digits count.
+    /// It helps to tell two payments apart. Spaces and signs do not count, nor do the
+    /// letters that a message in Latin-1 loses.
     Customer,
 }
 

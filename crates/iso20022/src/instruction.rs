@@ -13,7 +13,7 @@ use crate::summary::Summary;
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Instruction {
     pub reference: Reference,
-    /// The reference with the debtor agent's member id as the message spells it, if that is another.
+    /// The reference with the debtor agent's id as the message spells it, if that is another.
     /// A bank may have paid the transaction under it by another route.
     pub as_spelled: Option<Reference>,
     pub action: Action,
@@ -30,6 +30,8 @@ pub(crate) struct Intent {
     pub agent: Agent,
     pub amount: Option<Amount>,
     pub receiver: Option<AccountId>,
+    /// The accounts for which a memo would name the same agent.
+    pub namesakes: Vec<AccountId>,
 }
 
 /// The outcome of an order.
@@ -79,9 +81,13 @@ impl Instruction {
         } else if first.outcome != Outcome::Settled {
             return Some(Ending::Other(first, None));
         }
-        // Release 0.4.0 wrote no mark.
-        order.details.memo = Summary { mark: None, ..self.intent.summary.clone()? }.memo();
-        (order.id() == first.id).then(|| Ending::Other(first, Some(order.into())))
+        // It may have been paid before it became too late, and release 0.4.0 wrote no mark.
+        let Intent { summary, receiver, amount, .. } = self.intent.clone();
+        order.action = Action::Pay { receiver: receiver?, amount: amount? };
+        [Summary { mark: None, ..summary.clone()? }, summary?].iter().find_map(|summary| {
+            order.details.memo = summary.memo();
+            (order.id() == first.id).then(|| Ending::Other(first, Some(order.clone().into())))
+        })
     }
 }
 
@@ -99,7 +105,8 @@ impl Intent {
                 if paid.mark.zip(own.mark.as_ref()).is_some_and(|(paid, own)| paid != *own) {
                     Some(false)
                 } else if self.agent.ids().any(|id| id == paid.agent) {
-                    Some(true)
+                    let is_for_another = self.receiver.is_some() && !has_receiver;
+                    (!is_for_another || !self.namesakes.contains(receiver)).then_some(true)
                 } else if self.agent.is_other_than(&paid.agent) {
                     (!has_receiver).then_some(false)
                 } else {

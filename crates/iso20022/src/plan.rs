@@ -56,7 +56,13 @@ impl Scheme<'_> {
                 fault: payment.clone().err(),
                 action: payment.unwrap_or(Action::Cancel),
                 details: Details { created: None, memo: memo.unwrap_or_default() },
-                intent: Intent { summary, agent, amount: amount.ok(), receiver: receiver.ok() },
+                intent: Intent {
+                    namesakes: self.directory.namesakes(&agent),
+                    summary,
+                    agent,
+                    amount: amount.ok(),
+                    receiver: receiver.ok(),
+                },
             }
         };
         Ok(transactions.iter().zip(names).map(instruction).collect())
@@ -91,7 +97,9 @@ fn reference(fields: &Fields) -> Result<Reference, &'static str> {
 }
 
 fn as_spelled(fields: &Fields) -> Option<Reference> {
-    let agent = fields.get("DbtrAgt/FinInstnId/ClrSysMmbId/MmbId")?;
+    let agent = ["BICFI", "BIC", "ClrSysMmbId/MmbId"]
+        .iter()
+        .find_map(|id| fields.get(&format!("DbtrAgt/FinInstnId/{id}")))?;
     let id = fields.get("PmtId/TxId")?;
     (reference(fields) == Ok(hashed(&normal(agent), id))).then(|| hashed(agent, id))
 }

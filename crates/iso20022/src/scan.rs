@@ -310,7 +310,9 @@ impl Scanner {
         }
         let texts = &mut self.parts.last_mut().expect("one is open").texts;
         if kind == Text::Customer {
-            let plain = text.chars().filter(char::is_ascii_alphanumeric);
+            let plain = text.chars().filter(|&it| {
+                it.is_ascii_alphanumeric() || (it > '\u{ff}' && it != char::REPLACEMENT_CHARACTER)
+            });
             texts.entry(path).or_default().extend(plain.map(|it| it.to_ascii_uppercase()));
         } else if path != "PmtId/UETR" && text.chars().count() > MAX_FIELD_CHARS {
             return Err(too_long(&path));

@@ -68,8 +68,8 @@ pub fn is_of_transaction(memo: &Memo) -> bool {
 /// name before a resend, so customers count only if nothing else names the payment.
 fn mark(fields: &Fields) -> String {
     let paths: &[_] = match fields.provided("PmtId/EndToEndId") {
-        Some(_) => &["PmtId/EndToEndId"],
-        None => &CUSTOMERS,
+        own @ Some(_) if own != fields.get("PmtId/TxId") => &["PmtId/EndToEndId"],
+        _ => &CUSTOMERS,
     };
     let texts = ["PmtId/TxId"].iter().chain(paths).map(|it| fields.get(it).unwrap_or_default());
     Hash::raw(Vec::from_iter(texts).join("\n").as_bytes()).to_string()[..MARK_DIGITS].to_owned()

@@ -157,7 +157,9 @@ impl App {
     /// Gives the first outcome of the instruction's reference.
     async fn send(&self, instruction: &Instruction) -> Answer<Record> {
         let Instruction { reference, action, details, .. } = instruction;
-        self.require_no_other_time(*reference, None).await?;
+        for spelling in instruction.as_spelled.into_iter().chain([*reference]) {
+            self.require_no_other_time(spelling, None).await?;
+        }
         let paying = self.teller().pay_lasting(*reference, action.clone(), details.memo.clone());
         match self.pay(paying).await? {
             Paid::Now(record) | Paid::Before(record) | Paid::Conflict(record) => Ok(record),

@@ -9,6 +9,7 @@ use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_chain::{Action, Floor, Reference};
 use keyturn_client::{Light, Paid, Payment, Record};
 use keyturn_payments::period::now_ms;
+use keyturn_payments::{Found, find};
 use keyturn_serve::extract::Payload;
 use tokio::time::timeout;
 
@@ -67,10 +68,17 @@ impl App {
         if created.is_some() {
             self.require_no_other_time(request.reference.0.reference(), created).await?;
         }
-        match Box::pin(self.transaction_named(&request.reference.0)).await? {
-            Some(it) => Err(conflict(&Record::of(&it), it.transfer.order.reference)),
-            None => Ok(()),
+        let text = &request.reference.0;
+        let Some(other) = Box::pin(self.transaction_named(text)).await? else { return Ok(()) };
+        // The log does not show a dated payment's own outcome.
+        let own = async {
+            let (account, search) = (self.teller().account(), &self.gateway.search);
+            Ok(Box::pin(find(self.light(), account, (text, created), search)).await?)
+        };
+        if created.is_some() && matches!(self.queued_read(own).await?, Found::Outcome(..)) {
+            return Ok(());
         }
+        Err(conflict(&Record::of(&other), other.transfer.order.reference))
     }
 
     /// Refuses a dated account's reference that has been paid with another `created`.

@@ -204,6 +204,28 @@ fn another_payment_under_an_old_txid_is_a_duplicate_and_a_resend_is_not() {
     let first = &order(bank, &unnamed);
     assert_eq!(after(first, bank, &unnamed.replace("Ann Lee", "Cy Fox")), "AM05");
     assert_eq!(after(first, bank, &unnamed.replace("Ann Lee", "ANN  LEE")), "ACSC");
+
+    let greek = named.replace("INV-1", "TX-1").replace("Ann Lee", "Άννα");
+    assert_eq!(after(&order(bank, &greek), bank, &greek.replace("Άννα", "Ζωή")), "AM05");
+}
+
+#[test]
+fn a_payment_to_the_same_id_in_another_clearing_system_is_no_resend() {
+    let mut bank = Bank::new("EUR", &[]);
+    let [one, other] = [("ATBLZ", 1), ("ITNCC", 2)].map(|(system, to)| {
+        bank.directory.insert("021000021", Some(system), account(to)).unwrap();
+        let id = format!("<ClrSysId><Cd>{system}</Cd></ClrSysId><MmbId>");
+        instructing(&MEMBER.replace("<MmbId>", &id), "<Dbtr>")
+    });
+    assert_eq!([&one, &other].map(|it| after(&order(&bank, &one), &bank, it)), ["ACSC", "none"]);
+}
+
+#[test]
+#[should_panic(expected = "it passes for a resend")]
+fn known_limit_another_payment_under_the_txid_of_an_unmarked_one_is_a_duplicate() {
+    let (bank, other) = (&Bank::usual(), edited(UETR, "").replace("INV-1", "INV-2"));
+    let unmarked = Order { reference: bank.only(&other).reference, ..order(bank, TRANSFER) };
+    assert_eq!(after(&unmarked, bank, &other), "AM05", "it passes for a resend");
 }
 
 #[test]
@@ -220,5 +242,7 @@ fn a_payment_with_no_mark_is_known_without_its_block() {
     old.details.memo = Memo::new(b"EUR 12.5 BBBBFRPPXXX").unwrap();
     let first = keyturn_iso20022::Proved { id: old.id(), ..proved(Outcome::Settled) };
     assert_eq!(code(&again.status(again.ending(account(0), first).unwrap()).unwrap()), "ACSC");
+    let late = within("<RjctTm>10:00:00</RjctTm>").replace(UETR, "");
+    assert!(bank.only(&late).ending(account(0), first).is_some());
     assert!(bank.only(&text.replace("12.50", "12")).ending(account(0), first).is_none());
 }

@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{AccountId, Height, Reference, encode};
+use keyturn_chain::{AccountId, Entry, Height, Reference, encode};
 use keyturn_files::{DirectoryLock, FileError, files};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -61,6 +61,35 @@ impl Stored {
 
 fn of_name(reference: Reference, created: Option<u64>) -> Fingerprint {
     Fingerprint::of_bytes(&encode(&(reference, created)))
+}
+
+fn fingerprints(entries: &[Entry]) -> impl Iterator<Item = Fingerprint> {
+    entries.iter().filter(|it| it.role.is_senders()).flat_map(|entry| {
+        let taken = (!entry.outcome.is_rejected()).then(|| Fingerprint::of(entry.reference));
+        taken.into_iter().chain([of_name(entry.reference, entry.details.created)])
+    })
+}
+
+/// Whether every node has pruned it. One that is down may still have it.
+fn is_gone(error: &Error) -> bool {
+    error.is_pruned() && !matches!(error, Error::Mixed { .. })
+}
+
+/// The lowest height above `pruned` and up to `last` at which `read` works, with what it gives.
+async fn first_kept<T, F: Future<Output = Result<T>>>(
+    mut pruned: Height,
+    last: Height,
+    read: impl Fn(Height) -> F,
+) -> Result<Option<(Height, T)>> {
+    let (mut kept, mut first) = (last.next(), None);
+    while pruned.next() < kept {
+        let middle = Height(pruned.0.midpoint(kept.0));
+        match read(middle).await {
+            Err(error) if is_gone(&error) => pruned = middle,
+            found => (kept, first) = (middle, Some((middle, found?))),
+        }
+    }
+    Ok(first)
 }
 
 impl UsedNames {
@@ -140,10 +169,11 @@ impl UsedNames {
                     self.start_anew();
                     return Err(Error::OtherCursor);
                 }
-                Err(error) if error.is_pruned() => {
-                    let page = self.first_kept_page(from, tip).await?;
-                    self.known.lock().skipped =
-                        Some(page.as_ref().map_or(tip, |it| it.from.back(1)));
+                Err(error) if is_gone(&error) => {
+                    let read = |from| self.light.statement_page(self.account, from, tip);
+                    let page = first_kept(from, tip, read).await?.map(|(_, page)| page);
+                    let last = page.as_ref().map_or(tip, |it| it.from.back(1));
+                    self.read_blocks(from, last).await?;
                     self.take_in(mark, page, end);
                 }
                 page => self.take_in(mark, Some(page?), end),
@@ -154,26 +184,27 @@ impl UsedNames {
         Ok(tip)
     }
 
-    /// The earliest page after the height `pruned` that any node can prove.
-    async fn first_kept_page(&self, mut pruned: Height, tip: Height) -> Result<Option<Statement>> {
-        let (mut kept, mut first) = (tip.next(), None);
-        while pruned.next() < kept {
-            let middle = Height(pruned.0.midpoint(kept.0));
-            match self.light.statement_page(self.account, middle, tip).await {
-                Err(error) if error.is_pruned() => pruned = middle,
-                page => (kept, first) = (middle, Some(page?)),
-            }
+    /// Takes in those of these blocks that nodes still have. A page of the statement needs the
+    /// account's entries before it, so none shows the first ones after a pruned entry.
+    async fn read_blocks(&self, from: Height, last: Height) -> Result<()> {
+        let read = |height| async move { self.light.commits(height, true).next().await.map(drop) };
+        let first = first_kept(from.back(1), last, read).await?.map_or(last.next(), |it| it.0);
+        if first > from.max(Height(1)) {
+            self.known.lock().skipped = Some(first.back(1));
         }
-        Ok(first)
+        let mut blocks = self.light.commits(first, true);
+        for _ in first.0..=last.0 {
+            let (header, body) = blocks.next().await?;
+            let entries =
+                Entry::of_account(&self.account, header.height, &body.expect("it was asked for"));
+            self.known.lock().recent.extend(fingerprints(&entries));
+        }
+        Ok(())
     }
 
     /// Moves on from the mark `before`, to the end of `page` or else to `end`.
     fn take_in(&self, before: Option<Bookmark>, page: Option<Statement>, end: Bookmark) {
-        let mut new = Vec::new();
-        for entry in page.iter().flat_map(|it| &it.entries).filter(|it| it.role.is_senders()) {
-            new.push(of_name(entry.reference, entry.details.created));
-            new.extend((!entry.outcome.is_rejected()).then(|| Fingerprint::of(entry.reference)));
-        }
+        let new = Vec::from_iter(page.iter().flat_map(|it| fingerprints(&it.entries)));
         let reached =
             page.map_or(end, |it| Bookmark { through: it.through, hash: it.closing_hash });
         let mut known = self.known.lock();

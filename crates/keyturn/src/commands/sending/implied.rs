@@ -1,7 +1,7 @@
 //! The reference of a wallet's transfer that was given none. It follows from the payment, so the chain
 //! refuses a repeat, whatever has become of the files of the first run.
 
-use keyturn_chain::{AccountId, Action, Details, Height, Order, Reference, encode};
+use keyturn_chain::{AccountId, Action, Details, Height, Order, Outcome, Reference, encode};
 use keyturn_client::{Light, Paid};
 use keyturn_crypto::Hash;
 
@@ -9,7 +9,7 @@ use crate::failure::{Result, failure};
 
 const REMEDY: &str = "give a --reference of your own, or --again";
 
-/// `failures` counts the earlier such payments that were rejected. This rule must never change.
+/// `failures` counts the earlier such payments that ended unpaid. This rule must never change.
 pub fn reference(action: &Action, details: &Details, failures: u32) -> Reference {
     let mut action = action.clone();
     // The same time is another number of blocks after a change of the block time.
@@ -24,16 +24,29 @@ pub fn reference(action: &Action, details: &Details, failures: u32) -> Reference
 
 /// `None` if `paid` is this run's own result. Otherwise it is `Ok` if the reference has moved no money
 /// and never can, so that the next one may be tried.
-pub fn earlier(light: &Light, paid: &keyturn_client::Result<Paid>) -> Option<Result<()>> {
+pub async fn earlier(light: &Light, paid: &keyturn_client::Result<Paid>) -> Option<Result<()>> {
     let (code, cause) = match paid {
         Ok(Paid::Before(first) | Paid::Conflict(first)) if first.outcome.is_rejected() => {
             return Some(Ok(()));
         }
         Ok(Paid::Before(first) | Paid::Conflict(first)) => {
+            match light.end_of(first).await {
+                Ok(Some(end)) if end.outcome != Outcome::Settled => return Some(Ok(())),
+                Err(error) => {
+                    return Some(Err(failure(
+                        &error.code(),
+                        format!(
+                            "cannot see how the equal hold {} has ended: {error}. For a new one, {REMEDY}",
+                            first.id
+                        ),
+                    )));
+                }
+                Ok(_) => {}
+            }
             let made = format!("an earlier run has made this very payment, as {}", first.id);
             ("duplicate", format!("{made}. To pay a second time, {REMEDY}"))
         }
-        Err(error) if error.is_pruned() && !light.has_log() => {
+        Err(error) if error.is_pruned() => {
             let remedy = "If you are sure that no run has made this payment, give --again";
             ("pruned", format!("{error}. {remedy}"))
         }

@@ -87,7 +87,8 @@ impl Sending {
                     None if is_implied => next.send(payment, &[], None).await,
                     None => next.send_new_with(drawn, payment.action, payment.details).await,
                 };
-                let Some(earlier) = implied::earlier(&light, &paid).filter(|_| is_implied) else {
+                let earlier = if is_implied { implied::earlier(&light, &paid).await } else { None };
+                let Some(earlier) = earlier else {
                     break (order, paid.map_err(Error::of_search)?, running);
                 };
                 notes.inspect(|it| it.end(reference));

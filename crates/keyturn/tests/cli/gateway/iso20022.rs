@@ -246,13 +246,24 @@ fn a_dated_retry_with_another_time_or_route_never_pays_at_any_copy() {
 fn known_limit_a_dated_retry_with_another_time_never_pays_from_the_command_line() {
     let (sandbox, net, _, _) = with_dated_bank();
     let pay = || {
-        let created = keyturn_payments::period::now_ms();
+        let created = format_time(keyturn_payments::period::now_ms());
         format!("transfer --from bank --to test:1 --amount 1 --reference A --created {created}")
     };
     sandbox.ok(&pay());
     wait_blocks(&net, 0, 45);
     sandbox.run(&pay());
     assert_eq!(balance(&sandbox), 999, "the retry has paid");
+}
+
+#[test]
+fn a_dated_payment_under_the_messages_own_spelling_is_paid_once() {
+    let (sandbox, net, gateway, time) = with_dated_bank();
+    let order = with(&orders(&sandbox)("AAAADEFF/TX-1", 100), "created", time);
+    let paid = ok(gateway.pay(&order));
+    wait_blocks(&net, 0, 45);
+    let text = message(&[(1, "1")]).replace("3f2b8c1e-7a45-4d09-9b6e-000000000001", "");
+    refused(409, "reused", post(&gateway, &text));
+    assert_eq!(ok(gateway.pay(&order))["id"], paid["id"]);
 }
 
 #[test]

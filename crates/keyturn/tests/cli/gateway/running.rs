@@ -184,6 +184,17 @@ fn no_two_operations_of_its_description_share_an_id() {
 
 #[test]
 fn a_new_copy_knows_the_dated_references_that_pruning_has_left() {
+    retry_at_a_new_copy("statement");
+}
+
+#[test]
+#[should_panic(expected = "the retry has paid")]
+fn known_limit_a_new_copy_knows_the_dated_references_of_pruned_blocks() {
+    retry_at_a_new_copy("/v1");
+}
+
+/// Routes that match `pruned` have lost the first payment.
+fn retry_at_a_new_copy(pruned: &'static str) {
     let sandbox = crate::support::Sandbox::new();
     let net = sandbox.network(&crate::paying::short_window(1));
     let ((first, _), order) =
@@ -193,11 +204,13 @@ fn a_new_copy_knows_the_dated_references_that_pruning_has_left() {
     let height = ok(first.pay(&dated("A")))["height"].as_u64().unwrap();
     drop(first);
     wait_blocks(&net, 0, 45);
-    let pruned = Relay::new(api(&net, 0), "statement", Fault::PrunedBelow(height));
+    let pruned = Relay::new(api(&net, 0), pruned, Fault::PrunedBelow(height + 2));
     let mut fresh = sandbox.keyturn(&format!("gateway --from bank --node {}", pruned.url));
     fresh.env("XDG_STATE_HOME", sandbox.path("fresh"));
     let gateway = Gateway::run(&sandbox, fresh, free_ports(1).unwrap());
-    refused(409, "reused", gateway.pay(&dated("A")));
+    let retry = gateway.pay(&dated("A"));
+    assert_ne!(retry.0, 200, "the retry has paid");
+    refused(409, "reused", retry);
     assert_eq!(ok(gateway.pay(&dated("B")))["outcome"], "settled");
 }
 

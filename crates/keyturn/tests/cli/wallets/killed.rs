@@ -182,3 +182,13 @@ fn a_long_file_is_not_all_sent_before_any_of_it_is_answered() {
     run.kill().unwrap();
     run.wait().unwrap();
 }
+
+#[test]
+fn a_hold_with_no_reference_is_made_again_only_once_it_has_ended_unpaid() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let hold = format!("{PAY} 5 --hold 600");
+    let id = sandbox.ok(&hold)["id"].take();
+    sandbox.fails("duplicate", &hold);
+    sandbox.run(&format!("hold decline {} --from test:1", id.as_str().unwrap()));
+    assert_eq!(sandbox.ok(&hold)["outcome"], "held");
+}

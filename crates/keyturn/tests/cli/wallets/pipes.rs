@@ -193,3 +193,12 @@ fn a_torn_line_is_ended_before_the_next_is_appended() {
     let log = fs::read_to_string(sandbox.path("log")).unwrap();
     assert_eq!(log.lines().skip(1).filter_map(id_in).count(), 1, "{log}");
 }
+
+#[test]
+#[should_panic(expected = "the lines that the reader held are lost")]
+fn known_limit_a_reader_that_reads_ahead_and_keeps_no_cursor_misses_no_payment() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    shell(&sandbox, &format!("keyturn {FOLLOW} --once | cat >/dev/null"));
+    let count = sandbox.ok(&format!("{FOLLOW} --once --out in"))["count"].take();
+    assert_eq!(count, 1, "the lines that the reader held are lost");
+}

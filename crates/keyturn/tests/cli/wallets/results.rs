@@ -72,9 +72,20 @@ fn a_kill_leaves_no_results_that_call_a_sent_row_not_sent() {
 
 #[test]
 fn results_keep_no_outcome_of_another_network() {
+    pay_after_a_rehearsal("true");
+}
+
+#[test]
+#[should_panic(expected = "the rehearsal counts")]
+fn known_limit_results_that_name_no_network_keep_no_outcome_of_another() {
+    pay_after_a_rehearsal("sed -i 's/,[^,]*$//' out.csv");
+}
+
+fn pay_after_a_rehearsal(edit: &str) {
     let (rehearsal, _net) = with_bank(&quick(1));
     write(&rehearsal, "to,amount,reference\nTO,900,A\n");
     rehearsal.ok("pay day.csv --from bank --results out.csv");
+    shell(&rehearsal, edit);
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));
     shell(&rehearsal, &format!("cp -a bank day.csv out.csv {}", sandbox.path("").display()));
@@ -84,5 +95,5 @@ fn results_keep_no_outcome_of_another_network() {
     let (_, report) =
         sandbox.run(&format!("pay day.csv --from bank --results out.csv --node {}", pruned.url));
     assert_eq!(report["unpaid"][0]["outcome"], "unknown", "{report}");
-    assert!(!shell(&sandbox, "cat out.csv").contains("settled"));
+    assert!(!shell(&sandbox, "cat out.csv").contains("settled"), "the rehearsal counts");
 }
