@@ -25,7 +25,7 @@ pub(crate) async fn find(
         || fates.iter().filter_map(|it| if let Fate::Made(it) = it { Some(it) } else { None });
     let (first, mut found) = (made().map(|it| it.proved_height()).min(), BTreeMap::new());
     let Some(first) = first.filter(|_| fates.iter().any(Fate::is_open)) else { return Ok(found) };
-    let first = first.ok_or(Error::NoStatement)?;
+    let first = payroll.begun.into_iter().fold(first.ok_or(Error::NoStatement)?, Height::min);
     let runs: HashSet<_> = made().map(|it| it.id.last_valid()).collect();
     let open = fates.iter().positions(Fate::is_open);
     let open = open.into_group_map_by(|&at| (payroll.rows[at].to, payroll.rows[at].amount.0));
@@ -57,23 +57,24 @@ async fn read_entries(
     [first, tip]: [Height; 2],
     mut on_entries: impl FnMut(&[Entry]),
 ) -> Result<()> {
-    let mut from = first.back(NEAR_BLOCKS);
+    let (mut from, mut known) = (first.back(NEAR_BLOCKS), None);
     while from <= tip {
-        match light.statement_page(sender, from, tip).await {
-            // A page needs the entry before it, which may be far older. Whole blocks do not.
+        match light.statement_page_after(known, sender, from, tip).await {
+            // A page needs the hash before it, or else entries that may be far older. Whole blocks do not.
             Err(error) if error.is_pruned() && from <= first => {
                 let mut blocks = light.commits(from, true);
                 while from <= first {
                     let (header, body) = blocks.next().await?;
                     let body = body.expect("bodies were asked for");
                     on_entries(&Entry::of_account(&sender, header.height, &body));
+                    known = body.posting(&sender).map(|it| it.1.entries_hash).or(known);
                     from = header.height.next();
                 }
             }
             Err(error) => return Err(error),
             Ok(page) => {
                 on_entries(&page.entries);
-                from = page.through.next();
+                (from, known) = (page.through.next(), Some(page.closing_hash));
             }
         }
     }

@@ -152,6 +152,11 @@ impl Forecast {
         self.fates.iter().filter(|fate| matches!(fate, Fate::Made(_))).count()
     }
 
+    /// Whether a row may have been paid under another name.
+    pub(crate) fn doubts_names(&self) -> bool {
+        self.is_unchecked || !self.duplicates.is_empty()
+    }
+
     /// Whether any row is still to be sent.
     pub fn has_open(&self) -> bool {
         self.fates.iter().any(Fate::is_open)

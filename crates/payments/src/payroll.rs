@@ -30,6 +30,8 @@ pub struct Payroll {
     pub(crate) former_with_columns: OnceLock<Vec<(Reference, u32)>>,
     /// The account's references that the rows' columns have been compared with.
     pub(crate) compared: Mutex<HashSet<Reference>>,
+    /// The first height in the results of an earlier run of it, whose row it may have lost since.
+    pub(crate) begun: Option<Height>,
     pub total: u128,
     is_atomic: bool,
 }

@@ -1,12 +1,15 @@
 //! A run of a list of payments, and what became of each row.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
 use futures_util::{StreamExt, stream};
 use keyturn_chain::{AccountId, Details, Height, Outcome, Transfer};
 use keyturn_client::{Client, Fate, Light, Paid, Payer, Record, Search};
+use keyturn_crypto::Hash;
 use serde_json::{Value, json};
 
+use crate::csv::first_height_in;
 use crate::{Error, Forecast, Notice, Notify, Payroll, Purpose, Result, judge};
 
 const HEADERS_AT_ONCE: usize = 64;
@@ -55,6 +58,16 @@ impl Run {
 
     pub fn with_purpose(self, purpose: Purpose) -> Self {
         Self { purpose, ..self }
+    }
+
+    /// Has the check for edited references reach back as far as the earlier results in `file` do.
+    pub fn recall(&mut self, file: &Path, network: Hash) {
+        self.payroll.begun = first_height_in(file, network, self);
+    }
+
+    /// Whether the next run needs those results to stop as this one has.
+    pub fn needs_earlier_results(&self) -> bool {
+        self.payroll.begun.is_some() && self.stop.as_ref().is_some_and(|it| it.0.doubts_names())
     }
 
     /// Finds the rows' earlier outcomes, and says whether to send: rows are left, and nothing stops them.

@@ -43,6 +43,9 @@ impl Results {
         let notify = &notices(source);
         let work = async |light: Light| {
             self.network = light.network();
+            if let Some(earlier) = self.file.as_ref().filter(|to| to.is_existing_file()) {
+                self.run.recall(earlier.path(), self.network);
+            }
             if self.run.look_up(&light, notify).await? {
                 let sending = sending(&light).await?;
                 // A kill must not leave an earlier run's word that a row was not sent.
@@ -102,7 +105,7 @@ impl Results {
             "{settled} of {rows} payments are settled; {earlier} had their outcome before this run"
         );
         // A run that learnt nothing leaves the results of the one before.
-        let has_news = ended.is_ok() || run.has_begun_sending();
+        let has_news = (ended.is_ok() && !run.needs_earlier_results()) || run.has_begun_sending();
         let written = self.file.iter().filter(|_| has_news).try_for_each(|to| self.write(to));
         if let (Err(_), Err(error)) = (&ended, &written) {
             progress(format_args!("error: {error:#}"));

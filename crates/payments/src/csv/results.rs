@@ -1,11 +1,11 @@
 //! The file of a run's results.
 
 use std::cell::LazyCell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::{self, Write};
 use std::path::Path;
 
-use keyturn_chain::{AccountId, Amount, Reference};
+use keyturn_chain::{AccountId, Amount, Height, Reference};
 use keyturn_crypto::Hash;
 use serde_json::Value;
 
@@ -69,6 +69,16 @@ pub fn write_results<W: Write>(
         file.write(&row)?;
     }
     file.finish()
+}
+
+/// The first height in the results `file`, if those are of a list that shares a row with that of `run`.
+pub(crate) fn first_height_in(file: &Path, network: Hash, run: &Run) -> Option<Height> {
+    let mut rows = Kept::read(file, network, run.sender()).0;
+    rows.retain(|payment, _| payment.0 == run.sender());
+    let references: HashSet<_> = rows.keys().map(|payment| payment.1).collect();
+    let is_same_list = run.payroll().payments.iter().any(|it| references.contains(&it.reference));
+    let heights = rows.values().filter_map(|[_, _, _, height, ..]| height.parse().ok());
+    heights.min().filter(|_| is_same_list)
 }
 
 /// A payment's sender, reference, receiver, amount and details. Any order may have made it.

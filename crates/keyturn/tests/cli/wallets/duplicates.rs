@@ -77,10 +77,13 @@ fn with_no_statement_a_begun_file_is_checked_in_its_blocks_or_else_stopped() {
     write_rows(&sandbox, &["PAY-A,1", "PAY-B,2"]);
     sandbox.ok(PAY);
     let paid = sandbox.ok("receipt get --from bank --reference PAY-A")["height"].as_u64().unwrap();
+    wait_blocks(&net, 0, 1);
     let no_page = Relay::new(&net.network.apis()[0], "statement", Fault::PrunedBelow(paid + 1));
     let no_blocks = Relay::new(&no_page.url, "/commits", Fault::PrunedBelow(paid + 1));
     write_rows(&sandbox, &["PAY-A,1", "Pay B,2"]);
     assert_stopped(&sandbox, &no_page.url, "may be a duplicate");
+    // With no hash, a real node needs the two blocks before a page in which the account has entries.
+    assert!(no_page.requests("statement").last().unwrap().contains("hash_before="));
     assert_stopped(&sandbox, &no_blocks.url, "nodes have pruned");
     write_rows(&sandbox, &["PAY-A,1", "PAY-B,2", "PAY-C,2"]);
     sandbox.ok(&format!("{PAY} --node {}", no_page.url));
@@ -113,4 +116,30 @@ fn an_edited_creation_time_stops_a_begun_file() {
     sandbox.ok(PAY);
     write(&sandbox, &format!("{rows},{}\n", super::fates::now(&sandbox)));
     sandbox.fails("duplicate", "payment draft day.csv --from bank --out draft");
+}
+
+/// Pays one row, later a second, and then runs the file twice with the first reference edited.
+fn edit_the_first_run(options: &str) {
+    let (sandbox, net) = with_bank(&short_window(1));
+    let pay = format!("{PAY} {options}");
+    write_rows(&sandbox, &["PAY-A,1"]);
+    sandbox.ok(&pay);
+    wait_blocks(&net, 0, 25);
+    write_rows(&sandbox, &["PAY-A,1", "PAY-B,2"]);
+    sandbox.ok(&pay);
+    write_rows(&sandbox, &["Pay A,1", "PAY-B,2"]);
+    (0..2).for_each(|_| drop(sandbox.run(&pay)));
+    assert_eq!(balance(&sandbox), 997, "it is paid again");
+}
+
+#[test]
+fn its_results_show_an_edited_row_that_was_all_of_a_files_first_run() {
+    edit_the_first_run("--results out.csv");
+}
+
+/// On the chain, that run looks like last month's file.
+#[test]
+#[should_panic(expected = "it is paid again")]
+fn known_limit_an_edited_row_that_was_all_of_a_files_first_run_is_found_with_no_results() {
+    edit_the_first_run("");
 }
