@@ -25,6 +25,13 @@ fn a_message_is_the_same_however_it_is_written() {
 }
 
 #[test]
+#[should_panic(expected = "no pacs.008")]
+fn known_limit_the_first_version_is_read() {
+    let text = edited("001.08", "001.01").replace("FIToFICstmrCdtTrf", "pacs.008.001.01");
+    Message::parse(text.as_bytes()).unwrap();
+}
+
+#[test]
 fn what_has_no_single_reading_or_passes_a_limit_is_refused() {
     let amount = r#"<IntrBkSttlmAmt Ccy="EUR">9</IntrBkSttlmAmt><ChrgBr>"#;
     for (text, cause) in [

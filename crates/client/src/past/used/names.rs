@@ -270,3 +270,25 @@ fn store(
     index.extend(runs, new, mark)?;
     Stored::open(index)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use keyturn_api::ErrorCode::Pruned;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn no_block_is_skipped_while_a_node_that_may_have_it_is_away() {
+        let pruned = Error::Api { node: "one".to_owned(), error: Pruned.because("gone") };
+        let below_7 = |error: Error| {
+            move |height| ready(if height < Height(7) { Err(error.clone()) } else { Ok(()) })
+        };
+        let first = first_kept(Height(0), Height(20), below_7(pruned.clone())).await;
+        assert_eq!(first, Ok(Some((Height(7), ()))));
+        let mixed =
+            Error::Mixed { wrong: pruned.into(), transient: Error::Busy.into(), is_lone: false };
+        assert!(first_kept(Height(0), Height(20), below_7(mixed)).await.is_err());
+    }
+}
