@@ -8,4 +8,6 @@
 
 **Fix.** A period with no end is never closed. A credit whose order also has a debit gets the suffix `-C`, and a hold that comes back is marked as a reversal. Times have the offset of the zone that was asked for.
 
+The first version gave the suffix to returned holds too. That was needless, since those have the id of the order that ended the hold.
+
 **Tests.** `a_statement_with_no_end_is_open`, `a_statement_is_valid_and_books_only_what_moved`.

@@ -99,7 +99,7 @@ impl Statement<'_> {
         xml.text("BookgDt/DtTm", &time);
         xml.text("ValDt/DtTm", &time);
         // The debit of the same order has the plain id.
-        let has_debit = direction == "CRDT" && (is_return || entry.counterparty == self.account);
+        let has_debit = direction == "CRDT" && !is_return && entry.counterparty == self.account;
         xml.order_id(entry.transfer, if has_debit { "-C" } else { "" });
         xml.within("BkTxCd/Domn", |xml| {
             xml.text("Cd", "PMNT");
