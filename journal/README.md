@@ -15,6 +15,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [forgetting-votes](forgetting-votes.md) | A process that may have forgotten a vote never resumes a halt by itself |
 | [proposer-time](proposer-time.md) | A block's time is its proposer's, and voters judge it once |
 | [seats](seats.md) | The chain names the process that may sign for each validator |
+| [rollbacks-with-no-trace](rollbacks-with-no-trace.md) | Which rollbacks and copies of a signing record no node can notice |
 | [leaders](leaders.md), [pace](pace.md) | The order of leaders follows from headers, and dead ones are skipped in idle time |
 | [inclusion](inclusion.md) | No rule trusts a count, cost or complaint that liars control |
 | [looser-limits](looser-limits.md) | Why the limits of P7 and of two stories were loosened, and what holds now |
@@ -49,6 +50,9 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 
 | Storage and history | Decision |
 |---|---|
+| [keeping-key-files](keeping-key-files.md) | When a file of accounts' keys may be removed |
+| [keepers-word](keepers-word.md) | What a keeper must vouch for before a node prunes |
+| [scrub](scrub.md) | A node reads its disk back in the background |
 | [storage](storage.md), [indexes](indexes.md) | Files that are written once, and no key-value store |
 | [fair-queue](fair-queue.md) | One rule for the shares of lanes, clients and guests, and an admission window sized by delay |
 | [overload](overload.md) | Why an overload collapsed, and why batches expired in one |
@@ -63,6 +67,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 
 | Clients | Decision |
 |---|---|
+| [one-fate-for-a-payment](one-fate-for-a-payment.md) | One search gives a payment's fate, and each payment has its own proof |
 | [paying-once](paying-once.md) | The chain proves what a wallet has paid. Under protocol version 4, the [sent record](version-4.md) replaces reading the whole statement |
 | [paying-without-state](paying-without-state.md) | From protocol version 5 a client signs at once, and keeps only a list of the references from before that version |
 | [gateway](gateway.md) | The gateway keeps nothing, and gives a final status only on a proof |

@@ -1,67 +1,76 @@
 # Bugs
 
-Each says who found the bug, how it showed, its cause, the fix and the test. The manual lists [those that are open](../../docs/known-issues.md).
+Each says who found the bug, how it showed, its cause, the fix and the test. The README lists [those that are open](../../README.md#known-issues).
 
 - [One node's refusal ended `account follow` in an outage](a-refusal-hid-an-outage.md)
+- [A stranger's memo ran as a formula, stopped a booking, or split a line](a-strangers-memo-was-more-than-text.md)
 - [A newcomer counted one that never started as reached](absent-newcomer-counted.md)
 - [Two messages advised a step that paid twice](advice-that-paid-twice.md)
 - [A burst's harm outlasted it](after-a-burst.md)
 - [`checkpoint prove` failed through a node of release 0.1](anchor-below-the-checkpoint.md)
 - [A node took another validator's signing record for its own](anothers-signing-record.md)
+- [Two wrong answers after a freeze](answers-after-a-freeze.md)
 - [The API differed from its page in four ways](api-differs-from-its-page.md)
 - [Operators approved what a lying node described](approval-of-a-liars-description.md)
 - [Readers of old statements use up a node's open files](archive-reads-use-up-files.md)
 - [An audit failed a true history](audit-failed-true-history.md)
 - [`audit` and `export` failed in a halt if the node had an `admin` address](audit-in-a-halt.md)
 - [An audit passed data that it had not read, and left out approvers](audit-passed-unread-data.md)
+- [Backups from before the launch began a second chain](backups-from-before-the-launch-fork.md)
+- [A backup that was written over the signing record in place forked the chain](backups-written-in-place-fork.md)
 - [A balance without the payment that had just been acknowledged](balance-before-a-receipt.md)
+- [One account made a block that no node could replay](block-that-no-node-could-replay.md)
 - [Blocks that were full by their bytes did not count as full](blocks-full-of-bytes.md)
 - [A few clients' bulks shut every other client out](bulks-shut-out-single-payments.md)
 - [One burst all but stops the chain on slow links](burst-halts-slow-links.md)
 - [Busy followers shut out a quiet one](busy-guests-shut-out-another.md)
 - [The simulator waited for a change that was rightly postponed](calm-waited-for-a-lost-applicant.md)
+- [Certificates went while their only keeper was down](certificates-went-without-their-keeper.md)
 - [The fault check blamed a sound network](check-blamed-a-sound-network.md)
+- [The check for edited references failed in silence](check-for-edited-references-was-off.md)
+- [The fault check split a line inside a memo](check-split-a-line-at-a-memo.md)
 - [A checkpoint hid a rollback](checkpoint-hid-a-rollback.md)
+- [A checkpoint hid a part of an archive from its reader](checkpoint-hid-part-of-an-archive.md)
+- [A node wrote a checkpoint of a block that no disk held yet](checkpoint-of-an-unsynced-block.md)
 - [Two right clocks did not count, so one wrong clock dated payments](clocks-went-untold.md)
 - [`pay` repeated a row that release 0.1 paid from a column during the run](columns-searched-once-a-run.md)
 - [Operators' commands went by an old schedule](commands-go-by-an-old-schedule.md)
 - [Operators' commands reported failure though they had worked](commands-report-false-failure.md)
-- [A gateway at its limit on open files cut the caller who had waited longest](gateway-cut-its-oldest-caller.md)
-- [A gateway refused a memo just after the raise to version 5](memo-refused-after-the-raise.md)
-- [A gateway's look-up showed a dated payment in place of an ISO 20022 transaction](look-up-showed-a-dated-payment.md)
-- [A gateway called a list too old, though one of its payments had settled](too-old-hid-a-settled-member.md)
-- [A frozen node held up every read of an ended hold](ended-hold-waited-for-a-frozen-node.md)
-- [Changed terms were taken for those that had settled](terms-told-by-their-legs.md)
-- [Open terms could not be checked at nodes that prune](terms-checked-at-pruned-nodes.md)
-- [Ordinary platforms kept a validator down](platform-conventions.md)
+- [Copies on or from a FUSE mount passed for the original record](copies-on-fuse-fork.md)
 - [A node in a crash loop kept the signer from its standby](crash-loop-kept-the-signer.md)
 - [One cut listing ended an audit](cut-listing-ended-an-audit.md)
 - [A file that was cut inside a reference paid that row twice](cut-reference-paid-twice.md)
+- [One damaged file made a node delete the accounts' keys](damage-deleted-the-keys.md)
 - [Damage was never mended, though a good copy existed](damage-never-mended.md)
 - [A damaged frame head in `sealed/` cost the later epochs](damaged-head-hid-later-epochs.md)
 - [A disk fault under accounts' lattice keys left a node with no remedy that works](damaged-key-stops-a-node.md)
+- [A dated account's retry with another time paid twice](dated-retry-paid-twice.md)
 - [A row of dead leaders halts a live quorum](dead-leaders.md)
 - [A report into a dead pipe removed the note of a transfer](dead-reader-forgot-a-transfer.md)
+- [Lines that a dead reader had taken were never sent again](dead-reader-lost-payments.md)
+- [An honest lane was shut out while blocks were late](distrusted-lane-shut-out.md)
 - [`payment draft --from wallet/account.json` stopped with `pruned`](draft-ignored-the-wallets-record.md)
 - [A draft from `wallet/account.json` used another user's record](draft-used-another-users-record.md)
 - [A draft waits for a node that is down, if the other has archived the account's orders](draft-waits-for-a-dead-node.md)
 - [A drafter got a paid row signed](drafter-gets-a-paid-row-signed.md)
 - [Two drafts with no reference were one payment](drafts-share-a-fresh-reference.md)
 - [One node that dripped handovers stopped a command](dripped-handovers.md)
-- [An honest lane was shut out while blocks were late](distrusted-lane-shut-out.md)
 - [A dry run passed without the keys, and a signer was told a wrong life](dry-run-without-keys.md)
 - [A row with a later `payment_date`, or another `sender_id`, was paid now](due-dates-were-ignored.md)
 - [The `resume` of earlier releases refused a node that was held back](earlier-resume-refuses.md)
 - [Lying lanes delayed twice as many payments as in release 0.2](empty-cut-ahead.md)
+- [A frozen node held up every read of an ended hold](ended-hold-waited-for-a-frozen-node.md)
 - [Any error turned a holder's check off](error-turns-check-off.md)
 - [An export left out bodies without signatures](export-left-out-unsigned-bodies.md)
 - [An export misjudged a stranded node, and a slow one](export-misjudged-its-node.md)
 - [What an export of release 0.2 added was hidden by a later part](export-of-0.2-hidden-by-a-part.md)
 - [An export stopped at a lost body](export-stopped-at-a-lost-body.md)
+- [An export replaced, cut or left out good objects](exports-cost-good-objects.md)
 - [One failed read made an overtaken rekey report success](failed-read-hid-a-lost-rekey.md)
 - [A settled long order got `out_of_turn` if its search failed](failed-search-said-out-of-turn.md)
 - [One failed upload left a hole that broke audits, `restore` and look-ups](failed-upload-left-a-hole.md)
 - [One failing name in the store stopped all uploads](failing-name-stopped-all-uploads.md)
+- [`conflict` and `too_old` were given for payments that had settled, or later did](final-errors-with-no-proof.md)
 - [A flood got another client's transfer handed back, and its test had one client](flood-test-had-one-client.md)
 - [`account follow` lost or repeated lines in a power cut](follow-and-a-power-cut.md)
 - [Both clients' `follow` ended when their node came back by a snapshot](follow-ended-when-its-node-refilled.md)
@@ -72,18 +81,26 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A follower falls behind under its own clients' load](follower-chokes.md)
 - [A Python follower could not save where it started](follower-had-no-first-cursor.md)
 - [A follower of an earlier release's validator denied a payment](follower-of-an-old-validator.md)
+- [A follower with every block stayed at `catching_up`](follower-stayed-catching-up.md)
 - [`account forget` let a payment be made again](forget-pays-again.md)
 - [The halves of a fork raced for an epoch in their shared archive](fork-halves-share-an-archive.md)
 - [Three more ways to repeat what release 0.1 had paid](former-spellings-paid-again.md)
 - [Full blocks gave one lane no room](full-blocks-starved-a-lane.md)
 - [On a full disk an order was sent with no note](full-disk-sent-an-unnoted-order.md)
 - [A signer with a full disk voted on, and then served nobody](full-signer-disk-stopped-takeover.md)
+- [A gateway at its limit on open files cut the caller who had waited longest](gateway-cut-its-oldest-caller.md)
+- [Six faults in the gateway's answers and monitoring](gateway-dropped-lists-and-showed-old-holds.md)
+- [A gateway paid one cent for 1.00](gateway-kept-guessed-decimals.md)
+- [A payee called a gateway's receipt invalid](gateways-receipt-failed-at-the-payee.md)
+- [`genesis verify` passed a time far ahead, and did not show it](genesis-hid-its-time.md)
 - [A guard did not know whose votes it held](guard-of-another-validator.md)
 - [Guests cost a node more than their limits say](guests-outgrow-their-limits.md)
 - [A halt just after a correction of the clocks was made up slowly](halt-after-a-clock-step.md)
 - [Seed 62043466: a halt for a block whose last holder has no keys](halt-for-a-keyless-holder.md)
-- [A handover gives a seat back to a dead process](handover-seats-a-dead-process.md)
+- [A handover that replaced all of a resumed node's keys held it back again](handover-ended-a-resume.md)
 - [A handover or a snapshot of lost blocks failed a true history](handover-of-lost-blocks.md)
+- [A handover gives a seat back to a dead process](handover-seats-a-dead-process.md)
+- [A hang-up stopped a gateway](hang-up-stopped-a-gateway.md)
 - [A backup by hard links passed for an intact signing record](hard-linked-record-passes-for-intact.md)
 - [`pay` refuses some rows that no split can harm](harmless-splits-are-refused.md)
 - [Seed 508: a node with all its votes said that it was held back](held-back-again.md)
@@ -92,6 +109,9 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A hole in the last epoch's headers passed for the archive's end](hole-in-the-last-headers.md)
 - [Three ways past the note of a transfer with no reference](holes-in-the-note-of-a-transfer.md)
 - [The check of the home could cost a node its signer](home-check-held-up-the-lease.md)
+- [A stranger's calls kept validators apart](idle-calls-kept-validators-apart.md)
+- [`key import` succeeded and stored nothing](import-stored-nothing.md)
+- [An incoming hold made a settled dated payment too old](incoming-hold-hid-a-dated-payment.md)
 - [`init` hid a lost signing record](init-hides-a-lost-record.md)
 - [`init --validator` made a follower in a home with no keys](init-ignores-validator.md)
 - [A joining node writes into the archive of another history](joining-node-writes-before-comparing.md)
@@ -100,6 +120,8 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [The JSON stream could not pass a very large block](json-stream-cut-at-a-large-block.md)
 - [The simulator's judge excused too much, and its liars had grown weaker](judge-excused-too-much.md)
 - [The judge skipped the date of a block that it read from a disk](judge-missed-a-blocks-date.md)
+- [A keeper of another history vouched for this one](keeper-of-another-history.md)
+- [Commands and views promised what the chain then did not do](key-commands-misled.md)
 - [`key register` and `key claim` reported success, and the validator got no vote](key-commands-report-false-success.md)
 - [A key file whose first read failed was never read again](key-file-never-read-again.md)
 - [A flipped bit made a key file another key](key-file-without-checksum.md)
@@ -116,6 +138,8 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [An equivocation was not reported if its second vote came late](late-equivocation.md)
 - [A late `since` paid twice](late-since.md)
 - [A signer ended a lease while its node still counted on it](lease-ended-early.md)
+- [A left machine took the answers of its validator](left-machine-took-the-answers.md)
+- [Machines that validators had left forked the chain](left-machines-fork.md)
 - [One liar and one lost disk forked the chain](liar-and-lost-disk-fork.md)
 - [One node chose a payment's block and time, and a checkpoint's age](liar-chooses-heights.md)
 - [In a halt, one liar chooses the balance that a client shows](liar-chooses-the-balance-in-a-halt.md)
@@ -125,6 +149,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`light` and `checkpoint take` gave an old block as the tip](light-passed-a-halted-chain.md)
 - [`light` passed a node that lacked the remembered block](light-passed-a-node-that-is-behind.md)
 - [`light --state` replaced its checkpoint's file](light-replaced-its-checkpoint.md)
+- [Links rested on ML-DSA after its retirement](links-rested-on-a-retired-scheme.md)
 - [Verdicts that rested on one node, or on an old state](live-draft-called-void.md)
 - [A node that met damage stayed in `catching up` for good](load-waited-for-a-dropped-snapshot.md)
 - [A lone validator's record stayed lost for good](lone-validator-stays-lost.md)
@@ -132,11 +157,15 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A long order that could still settle was answered as rejected](long-order-got-an-old-rejection.md)
 - [Within the hold, a long order that later settled was answered as rejected](long-order-rejected-within-the-hold.md)
 - [A look-up in a failing archive outlasted its client](look-up-outlasted-its-client.md)
+- [A gateway's look-up showed a dated payment in place of an ISO 20022 transaction](look-up-showed-a-dated-payment.md)
+- [A look-up, a repeat and a dry run disagreed about one payment](look-ups-and-repeats-disagreed.md)
 - [One lost certificate kept out all older ones](lost-certificate-kept-out-older.md)
 - [Lost history showed no gap](lost-history-showed-no-gap.md)
 - [Keys that were lost long before the cut-off still counted as ready](lost-keys-counted-as-ready.md)
+- [One lost link kept a wiped validator out while blocks committed](lost-link-kept-a-wiped-node-out.md)
 - [A lost pass cost three blocks](lost-pass-cost-three-blocks.md)
 - [After a height of hundreds of rounds, a quorum was slow to go on](many-rounds-slow-a-return.md)
+- [A gateway refused a memo just after the raise to version 5](memo-refused-after-the-raise.md)
 - [A merge of indexes stopped all uploads](merge-stopped-uploads.md)
 - [A mistyped bucket became a directory, and a foreign directory was called too new](mistyped-bucket-became-a-directory.md)
 - [Three more cuts passed, and past dates were refused](more-cut-files.md)
@@ -151,10 +180,12 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A follower that was started in a halt could not be exported](no-export-from-a-halted-follower.md)
 - [A running validator with no key was listed as having no link](no-key-shown-as-no-link.md)
 - [A node could not read root's request to resume](node-could-not-read-a-resume.md)
+- [A node refused a dated payment that had a receipt](node-refused-a-paid-dated-payment.md)
 - [A stopped `pay` called rows `not_sent` that could still commit](not-sent-replaced-unknown.md)
 - [A node refused a proposal on an old state](objection-on-an-old-state.md)
 - [An offline copy of a wallet signed a row that another copy had paid](offline-copy-signs-a-paid-row.md)
 - [An offline owner signed a long draft, and then a short one of the same reference](offline-long-then-short.md)
+- [After the raise, a refused start of 0.3 costs the signing record](old-build-rewrites-the-record.md)
 - [Old keys can forge a history, or take a laggard's seat](old-keys-forge-a-history.md)
 - [An old outcome was given as a reference's newest](old-outcome-below-a-gap.md)
 - [Old peers behind relays confirmed a stale node](old-peers-behind-relays.md)
@@ -162,27 +193,37 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Three commands gave an old schedule as today's](old-schedule-given-as-todays.md)
 - [An older copy passed for the archive](older-copy-passed-by-an-upload.md)
 - [An older cursor repeated lines in a rotated file](older-cursor-repeats-lines.md)
+- [A sound quorum stayed apart, since a node knew one address for each validator](one-address-for-each-validator.md)
 - [One kind of the uploader's work starved the others](one-backlog-starved-the-uploader.md)
 - [A node went on deleting bodies long after their other copy was gone](one-check-for-a-run-of-deletions.md)
+- [One checkpoint hid another](one-checkpoint-hid-another.md)
+- [One client took a server's memory and its queues](one-client-took-the-servers-memory-and-queues.md)
 - [One holder signed for all who shared a token](one-holder-signs-for-all.md)
 - [One liar among four nodes stopped every command](one-liar-stops-a-client.md)
+- [One lost link made each block slower than the last](one-lost-link-slowed-blocks.md)
 - [One node's failure outranked the others' answers](one-node-outranked-the-others.md)
 - [One node's unproved word still decided](one-nodes-word-decided.md)
 - [A burst did harm where only one link is thin](one-thin-link.md)
 - [One epoch that a keeper could not read held up all later pruning](one-unreadable-epoch-held-up-pruning.md)
 - [An output replaced a node's files if they lay behind a link](output-behind-a-link.md)
 - [An output lost its access control list](output-drops-an-acl.md)
+- [An output replaced a genesis and a key](output-replaced-a-genesis-and-a-key.md)
 - [An output option replaced an archive's objects](output-replaces-an-archive.md)
+- [In a lasting overload, a client's oldest payments waited until it ended](overload-starved-old-payments.md)
 - [A rekey that lost its block still reported success, as a draft or when repeated](overtaken-rekey-still-succeeded.md)
+- [Readers of drafts and accounts' files dropped fields](own-files-lost-fields.md)
+- [The reader of a pacs.008 dropped what it did not know](pacs008-reader-dropped-fields.md)
 - [A node denied a payment that had a receipt](paid-payment-denied.md)
+- [A paid transaction got ACSC, and later RJCT](paid-transaction-turned-rejected.md)
 - [A read error that passed cost a node its only snapshot](passing-read-error-cost-a-snapshot.md)
 - [`localnet pause` returned before the nodes were frozen](pause-returned-early.md)
 - [`pay` flooded a thin uplink with its own resends](pay-floods-its-uplink.md)
 - [A payer ignored its timeout, and ended under `nohup`](payer-hangs-or-hangs-up.md)
-- [A hang-up stopped a gateway](hang-up-stopped-a-gateway.md)
 - [A command gave up on a catch-up that was about to end](payer-left-a-short-catch-up.md)
 - [A payment was refused just after the chain had restarted](payment-refused-after-a-restart.md)
+- [A wrong PIN was tried again where its refusal could not be noted](pin-retried-on-a-read-only-disk.md)
 - [A node whose passphrase came through a pipe exited when it restarted itself](piped-passphrase-read-twice.md)
+- [Ordinary platforms kept a validator down](platform-conventions.md)
 - [`schedule propose` was refused for a height that it had chosen itself](proposal-outrun-by-blocks.md)
 - [A restarted node answered `pruned` before it had tried a new copy](pruned-before-a-new-copy-was-tried.md)
 - [Wrong words about a draft that was paid in a pruned block](pruned-draft-called-paid-now.md)
@@ -193,6 +234,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Python called an accepted hold held, and signed for holders that did not fit](python-called-an-accepted-hold-held.md)
 - [Python printed a node's control codes, and one rejection was false in an `if`](python-control-codes-and-false-reason.md)
 - [Python's statement of a day covered the wrong hours with a zone of `pytz`](python-day-with-pytz.md)
+- [Python stopped, hung or erred where the command line did not](python-differed-from-the-command-line.md)
 - [Python's drafts lacked two guards of the command line](python-drafts-lacked-two-guards.md)
 - [Python's `Wallet.keys` gave keys that a rekey had replaced](python-gave-a-wallets-replaced-keys.md)
 - [Python gave an account keys that were in no file](python-gave-an-account-unsaved-keys.md)
@@ -209,12 +251,15 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`pay_many` never got anywhere on a thin uplink](python-thin-uplink.md)
 - [The Python client took a node that was behind for the present](python-took-an-old-block-for-the-present.md)
 - [One lying node stopped or misled the Python client](python-took-one-nodes-word.md)
+- [Python gave final answers that nothing proved](python-took-unknown-for-no.md)
 - [The Python client called a live draft void, and an earlier payment new](python-verdicts-from-an-old-state.md)
 - [A lower limit let one bank use up another's quota](quotas-overbooked.md)
 - [A quoted name after a space shifted its row](quoted-name-shifted-a-row.md)
+- [A reference was paid with its quotes, and again without them](quoted-reference-paid-twice.md)
 - [The remedy for a quoted reference paid its row twice](quoted-reference-was-paid-again.md)
 - [Of two exports at once, the longer could leave a hole](racing-exports-left-a-hole.md)
 - [A request for a node's status could stop the node for good](read-lock-taken-twice.md)
+- [Holds, statements and balances were older than a receipt](reads-older-than-a-receipt.md)
 - [A node reported ready though its signer could not start again](ready-beside-a-signer-that-cannot-restart.md)
 - [Nodes reported ready though they could not vote at the activation](ready-but-unable-to-vote.md)
 - [A signer that was rebuilt from its backup trusted a record that a standby had outvoted](rebuilt-signer-trusts-a-stale-record.md)
@@ -228,17 +273,20 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A faulty validator got all of a node's votes with each new link](redials-multiplied-votes.md)
 - [A reference changed on its way, and was paid again](references-changed-on-their-way.md)
 - [A spreadsheet saved the reference R1001 as 1001](references-read-as-money.md)
+- [A message got 400, though it had paid](refused-message-had-paid.md)
 - [A refused start tied the record to a signer](refused-start-spoiled-the-record.md)
 - [A node refuses every start after a fault that it could get over](refused-starts.md)
 - [`key register` erased its key on one node's word](register-erases-on-a-refusal.md)
 - [`key register` gives the seat a key that was stolen](register-takes-a-stolen-key.md)
 - [`account rekey` sealed the new key under a stray passphrase](rekey-under-a-stray-passphrase.md)
+- [By default, a script's rekey gave the account keys that existed only once](rekey-without-a-backup.md)
 - [A lying relay kept a node from blaming any lane](relay-shields-a-lane.md)
 - [A node went on dropping signatures after their other copy was gone](released-signatures-never-expired.md)
 - [The remedy for damage left the record's mark behind](remedy-left-the-mark-behind.md)
 - [Repairs destroyed or hid intact bodies](repairs-destroyed-bodies.md)
 - [A repeated `genesis descriptor` left no signing record](repeated-descriptor-left-no-record.md)
 - [Three more ways in which replaced keys got an account](replaced-keys-again.md)
+- [Replaced keys got accounts by four further ways](replaced-keys-came-back.md)
 - [A node whose lease had run out denied a payment](replaced-node-confirmed-reads.md)
 - [After a key's replacement the new node never voted](replaced-validator-never-votes.md)
 - [`key replace` sealed new keys under a stray passphrase](replacement-under-a-stray-passphrase.md)
@@ -263,7 +311,9 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A node that ran on never heard that its signer was restored, or that its standby had voted](restored-signer-beside-a-running-node.md)
 - [A file of results paid a row again that release 0.1 had paid with a padded reference](results-dropped-a-padding.md)
 - [A reference with a space inside its quotes was paid twice](results-dropped-a-quoted-padding.md)
+- [Results called rows settled that another network had paid](results-kept-another-networks-rows.md)
 - [A repeat of `payment submit` wrote `unknown` over settled rows](results-lost-their-outcomes.md)
+- [Resumed nodes certified another block below headers that they had verified](resume-below-verified-headers.md)
 - [A node was resumed minutes after `resume` had failed](resume-outlived-its-command.md)
 - [`resume` passed beside an archive that had grown since the node's start](resume-went-by-an-old-survey.md)
 - [Resumed nodes wrote over the certified history in their archive](resumed-nodes-wrote-over-their-archive.md)
@@ -271,7 +321,9 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A slip in the settings deleted history unasked](retention-slips.md)
 - [`key retire` erased a key before the handover was safe](retire-before-the-handover-is-safe.md)
 - [`key retire` erased keys that were needed](retire-erases-a-needed-key.md)
+- [An interrupted `key retire` left the private key in its token, unseen](retire-left-the-private-half.md)
 - [Seven tries of one payment stopped a wallet](retries-stopped-a-wallet.md)
+- [A new payment under an old TxId got ACSC](reused-txid-was-called-settled.md)
 - [A node wrote over another history in epochs that it had read back before](root-vouched-for-another-history.md)
 - [Rows were dropped, or paid against their columns, and a list was half paid](rows-dropped-or-misread.md)
 - [Behind a replacement of keys, the schedule foretold what could not happen](schedule-behind-a-replacement.md)
@@ -283,11 +335,15 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A second archive was called whole with epochs left out](second-archive-skipped-epochs.md)
 - [A second descriptor held a founder back at the launch](second-descriptor.md)
 - [A repeat of a second draft loses its results](second-draft-loses-its-results.md)
+- [Setting the time back left a dated account unable to pay](set-back-locked-a-dated-account.md)
 - [A slip in `config.toml` printed a password](settings-error-shows-a-password.md)
+- [`pay` gave settled rows a height up to which they were unpaid](settled-rows-were-proved-unpaid.md)
+- [Terms that "never will" settle were settled](settled-terms-were-called-impossible.md)
 - [Nodes that fetch the same skipped epoch call their archive damaged](shared-fetch-raises-false-damage.md)
 - [Short halts used up the hold of a long one](short-halts-used-up-the-hold.md)
 - [Signatures were dropped before their upload](signatures-dropped-before-upload.md)
 - [A signer told its operator of keys in its memory, not of its files](signer-answers-from-memory.md)
+- [A signer was not told that its guard had been found out](signer-not-told-of-a-rival.md)
 - [A signer overlooked the loss of its token's files and keys](signer-overlooked-its-token.md)
 - [Commands replaced files that a signer needs](signers-files-replaced.md)
 - [A key whose file the signer had lost counted as ready](signers-lost-key-counted-as-ready.md)
@@ -295,38 +351,50 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A pruning node left the blocks that it skipped out of its archive](skipped-bodies-miss-the-archive.md)
 - [Some skipped bodies reach the archive only by `mend_from`](skipped-bodies-out-of-reach.md)
 - [Two runs on one machine both reported `paid_now`](slot-taken-after-the-search.md)
+- [A needed voter's slow clock halted the chain for a whole turn of the committee](slow-clock-refused-a-whole-turn.md)
 - [A validator with a slow signer cast no votes, and said that it voted](slow-signer-raised-no-alert.md)
-- [Slow validators delay payments](slow-validators-delay-payments.md)
 - [A flood leaves a slow validator behind](slow-validator-under-a-flood.md)
+- [Slow validators delay payments](slow-validators-delay-payments.md)
 - [A snapshot never arrives on a thin link](snapshot-on-a-thin-link.md)
 - [Three amounts that a comma split were paid short](split-amounts-were-paid-short.md)
 - [A split cell changed an amount, or a reference with no trace](split-cell-changed-an-amount.md)
+- [A few early skips cost a block 400 ms](split-skips.md)
 - [Nodes denied payments that had receipts](stale-answers.md)
 - [The Rust client's check of a list's balance could be stale](stale-balance-rust.md)
 - [Certificates from an unfinished upload stayed in place of the true ones](stale-certificates-stayed.md)
+- [Stale work waited before votes at a signer](stale-work-before-votes.md)
 - [A standby that took over heard no clocks](standby-heard-no-clocks.md)
 - [A standby resumed on a guard that its active node had found to lack votes](standby-trusts-a-guard-found-lost.md)
 - [A node that started in a halt withheld its schedule and ended statements](start-in-a-halt-withholds-the-schedule.md)
+- [A statement was called closed too early, and a camt.053 misled](statements-had-untrue-figures.md)
 - [`keyturn status` said nothing while payments waited](status-hid-a-hold.md)
 - [`status` counted a stopped validator as voting](stopped-node-counted-as-voting.md)
 - [A restore that was stopped looked like damage](stopped-restore-looked-damaged.md)
+- [A stranger could show a rejection of someone else's payment](stranger-forged-a-rejection.md)
 - [A stream of transfers ends when its node skips to a snapshot](stream-ends-at-a-snapshot.md)
 - [A node that could not vote kept the signer](stuck-node-kept-the-signer.md)
+- [`account supply` hid the classical money of further assets](supply-hid-classical-money.md)
 - [Two seeds missed the limit for a takeover](takeover-judged-too-early.md)
 - [A node and its standby restarted each other for ever](takeover-lost-its-lease.md)
-- [Two wrong answers after a freeze](answers-after-a-freeze.md)
+- [Open terms could not be checked at nodes that prune](terms-checked-at-pruned-nodes.md)
+- [Changed terms were taken for those that had settled](terms-told-by-their-legs.md)
 - [Twelve tests failed on an overloaded machine](tests-on-an-overloaded-machine.md)
 - [Tests that failed now and then](tests-that-failed-now-and-then.md)
 - [A thief could hold up the replacement of the keys it had stolen](thief-keeps-the-report-out.md)
 - [Overlapping submits in Python shared a turn](three-submits-shared-a-turn.md)
 - [A store that throttled some objects left lasting gaps](throttled-objects-became-gaps.md)
 - [The catching up of time stopped payments, or was missed](time-stopped-payments.md)
+- [A file was paid against its title, and an amount's tail became a reference](titles-and-decimal-commas-were-passed-over.md)
+- [A payment from a token settled, and its command then crashed](token-crashed-a-settled-payment.md)
 - [A failing token filled its signer's log](token-fault-filled-the-log.md)
 - [`key import` of a key that a token had lost wrote nothing](token-import-writes-nothing.md)
 - [Overlapping rekeys destroyed a token wallet's key](token-rekey-destroys-the-new-key.md)
 - [Python could not pay from a token wallet that had another one's keys](token-wallet-could-not-pay.md)
 - [Operators were told to wait for blocks that were gone](told-to-wait-for-lost-blocks.md)
+- [A gateway called a list too old, though one of its payments had settled](too-old-hid-a-settled-member.md)
 - [An export with torn last headers stopped the uploader for good](torn-export-stopped-the-uploader.md)
+- [A validator that trailed the chain lost its claims](trailing-claims.md)
+- [A paid transaction was looked up as unpaid](transaction-was-looked-up-as-unpaid.md)
 - [A `transfer` with no reference paid again after a crash](transfer-repeated-in-doubt.md)
 - [Lost tries of settled payments stopped a wallet](tries-of-settled-payments-stopped-a-wallet.md)
 - [A true chain was reported as a fork](true-chain-called-a-fork.md)
@@ -334,6 +402,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [In a long halt, all validators move to standbys that do not know each other](turns-strand-the-standbys.md)
 - [Two copies of a home could both sign](two-copies-both-sign.md)
 - [Damage to both an epoch and a handover defeated a restore from an early archive](two-damaged-heads-defeat-restore.md)
+- [Two false alarms of the simulator](two-false-alarms-of-the-simulator.md)
 - [Two followers with one `--out` wrote over each other's lines](two-followers-shared-a-file.md)
 - [Two copies with different holes restore nothing below a checkpoint](two-holed-copies-restore-nothing.md)
 - [One liar and one takeover halted the chain for good](two-proposals-and-a-takeover-halt.md)
@@ -344,23 +413,24 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [One client freezes the API, or makes a node take gigabytes](unbounded-requests.md)
 - [Skipped epochs that could not be finished piled up on a pruning node](unfinished-epochs-filled-the-disk.md)
 - [A node that nobody heard kept openings for 30 s](unheard-node-keeps-openings.md)
+- [A transfer with no reference paid again once its note was gone](unnamed-transfer-paid-twice.md)
 - [A key file that a node did not need stopped its start](unneeded-key-stops-the-start.md)
 - [Headers that could not be read counted as none, or as the node's own](unread-headers-counted-as-none.md)
 - [An unreadable newest epoch stops all uploads](unreadable-newest-epoch-stops-uploads.md)
 - [A `transfer` was paid twice past one note that its user could not open](unreadable-note-paid-twice.md)
 - [A `transfer` was repeated past a note that its user could not read](unreadable-notes-counted-as-none.md)
 - [Nodes that could not write their home all ended at the next handover](unwritable-home-halted-a-handover.md)
+- [Release 0.4.0 halted networks of version 4 where 0.3 went on](version-4-lost-its-guards.md)
 - [A node vouched for history that it had lost](vouched-for-a-lost-archive.md)
 - [The manual's waits ended long before an epoch of an hour](waits-of-an-epoch.md)
+- [Before version 5, a wallet stopped once nodes had pruned one of its orders](wallet-stopped-at-pruned-orders.md)
 - [A wallet or a draft stopped with `pruned`, with no fault](wallet-stops-with-no-fault.md)
 - [Six more ways in which pruning stopped a wallet](wallets-stopped-by-pruning.md)
+- [A whole body was archived as unsigned](whole-body-archived-as-unsigned.md)
 - [A wiped node fetched less than it should keep](wiped-node-fetched-too-little.md)
 - [A wiped node read its archive at three epochs a second](wiped-node-read-its-archive-slowly.md)
+- [A draft was called withdrawn with nothing sent, and then paid](withdrawn-draft-still-paid.md)
 - [Blocks' times ran ahead or behind](wrong-dates.md)
+- [The wrong peers confirmed that a read was current](wrong-peers-confirmed-reads.md)
 - [Wallets used up a shared token's tries](wrong-pins-lock-the-token.md)
 - [Four wrong answers about drafts](wrong-words-about-drafts.md)
-- [A whole body was archived as unsigned](whole-body-archived-as-unsigned.md)
-- [Two false alarms of the simulator](two-false-alarms-of-the-simulator.md)
-- [A needed voter's slow clock halted the chain for a whole turn of the committee](slow-clock-refused-a-whole-turn.md)
-- [A few early skips cost a block 400 ms](split-skips.md)
-- [A validator that trailed the chain lost its claims](trailing-claims.md)

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use keyturn_chain::control::{Change, Parameter};
-use keyturn_chain::{Amount, Details, Leg, Order, Payment, Reference, Step, Transfer};
+use keyturn_chain::control::{BlockSettings, Change, Parameter};
+use keyturn_chain::{Amount, Details, Genesis, Leg, Order, Payment, Reference, Step, Transfer};
 use keyturn_ledger::Admissibility::{Fit, Refused};
 use keyturn_ledger::Redo;
 use rand::prelude::*;
@@ -109,4 +109,19 @@ fn what_admission_calls_fit_gets_an_outcome_alone_and_together_keeps_the_limits(
     }
     let expected = ["BrokenBulk", "DatedBeforeLasting", "LastingLimit", "NoBlockHasRoom"];
     assert_eq!(Vec::from_iter(refusals), expected);
+}
+
+#[test]
+#[should_panic(expected = "full blocks take more")]
+fn known_limit_the_first_limits_keep_a_node_within_sixteen_gigabytes() {
+    const BYTES_A_REFERENCE: u64 = 39;
+    let (small, accounts) = (crate::bank::genesis(&funded(1)), funded(1));
+    let first = Genesis {
+        version: keyturn_crypto::ProtocolVersion::V5,
+        max_block_bytes: BlockSettings::USUAL_BLOCK_BYTES,
+        ..Genesis::new("test".to_owned(), 0, small.validators, small.accounts)
+    };
+    let bank = Bank::of(first.clone(), accounts);
+    let held = bank.state.capacity().outcomes as u64 * first.window_blocks * BYTES_A_REFERENCE;
+    assert!(held <= 16 << 30, "full blocks take more");
 }

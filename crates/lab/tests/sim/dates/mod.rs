@@ -428,3 +428,13 @@ fn a_standby_that_takes_over_is_told_the_clocks_at_once() {
 fn the_judge_sees_the_clock_of_a_block_that_it_reads_from_a_disk() {
     assert_eq!(Summary::of(85_012_574..85_012_575, Trace::Nothing, 1).unwrap().violations, 0);
 }
+
+#[test]
+#[should_panic(expected = "dates: the time of block")]
+fn known_limit_right_clocks_give_the_right_time_though_their_messages_are_late() {
+    let mut network = in_version(ProtocolVersion::V5, 4, &[]);
+    network.impose(Rule::new(ALL, ALL, Effect::Lag(seconds(120))).of_kinds([Kind::Clock]));
+    network.start(0..4);
+    network.run_for(seconds(280));
+    assert!(error(&network) < seconds(90));
+}
