@@ -26,6 +26,7 @@ Another machine can then have signed there only if it was resumed, or ran as an 
 
 **What is left.** A rotated key that is lost and put back at its activation still needs `resume`, since the core cannot tell it from a replacement that was made elsewhere. The limits that these rules had in 0.3 are back too, as expected failures.
 Payments still wait over five seconds after an hour's halt, which I had expected the hurried blocks to end.
+A tester of this fix found that a node is still held back if it reported its replacement on 0.4.0, and is upgraded after the lock-in. Listing keys that late [had traded a halt for a fork](record-vouched-for-any-keys.md), so that stays.
 
 **Tests.** Those of 0.3 are back. These failed before: two stories in `sim/dates`, five in `cli/imported_keys.rs`, two `before_version_5_` ones in `cli/readiness.rs`, and `a_wiped_node_that_is_resumed_at_its_rotation_needs_no_second_resume`.
 The ones on real processes waited in vain, and were ended after 74 s. Two expected failures now pass. The new rule has `a_record_speaks_for_an_added_key_that_is_put_back_only_at_the_height_after_its_last_vote`.
