@@ -10,6 +10,8 @@
 | A retry with another `created` went on trying while other nodes were busy, and would have paid once the first one's hold lapsed | A proved rival counted as one node's refusal, which needs a majority | It ends the call at once, as `reused` |
 | `A` was paid after `"A"` | Former spellings were not looked for on a network that began at version 5, and one busy answer left the word to a liar | The log is asked on every network, and a busy node again. A new reference in quotes is refused once it is proved unpaid |
 | A signed bulk paid a row again that was paid in quotes | The log was taken to stop every repeat | It stops only those of the same reference |
+| An atomic list was `TooOld`, though one member had settled | The first member's error was raised before the members were compared | A mixed list is a `Conflict` |
+| After the first fix, a pruned hold's repeat was sent until the timeout | Its `pruned` passed for a node's, which signing again can cure | It has an error class of its own |
 | Terms were `conflict` after they had settled | A taken name ended the check | Their holds are read in that case too |
 | A repeated hold was a `Conflict` after a change of the block time | Its seconds had become another count of blocks | A hold that differs only in that count is the same hold |
 | An ended hold was `held`, and an old balance won | A denial proves no height, and a node that was slow once was never waited for again | The tip is proved first. A late answer clears the mark, and an old state is taken only after waiting for all |

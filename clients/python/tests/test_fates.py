@@ -123,6 +123,9 @@ def test_all_calls_agree_on_payments_under_the_floor_beside_others_holds(
     withdrawal = client.draft_cancel(draft).sign(dated, network.genesis)
     for results in (client.pay_many(dated, [paid, unpaid]), client.submit_draft(draft)):
         assert (results[0], type(results[1])) == (first, TooOld)
+    with pytest.raises(Conflict) as mixed:
+        client.pay_atomically(dated, [unpaid, paid])
+    assert mixed.value.first == first
     too_late, withdrawn = client.submit_draft(withdrawal)
     assert (too_late.first, type(withdrawn)) == (first, TooOld)
     assert [client.look_up(dated.account, name) for name in "AB"] == [[first], []]
@@ -350,3 +353,24 @@ def test_known_limit_a_late_retry_with_another_time_is_no_second_payment(client,
     wait_for(client, first.height + WINDOW + 2)
     with pytest.raises(NodeError, match="reused"):
         client.pay(dated, shop, 5, "A", created=datetime.now(UTC))
+
+
+def test_a_repeat_that_only_a_pruned_block_could_judge_is_not_sent_without_end(
+    network, client, bank, shop
+):
+    client.hold(bank, shop, 5, "A", seconds=3600)
+    path = f"/v1/accounts/{bank.account.hex()}/references/{make_reference('A').hex()}/entry"
+    entry, sent = httpx.get(network.urls[0] + path, trust_env=False, timeout=300).json(), []
+
+    def answer(_, request):
+        if request.url.path == "/v1/transfers":
+            sent.append(request)
+            assert len(sent) < 10
+            return {"results": [entry]}
+        return refusal("pruned") if request.url.path.startswith("/v1/transfers") else None
+
+    with (
+        fronted(network, answer, "node") as later,
+        pytest.raises(NodeError, match="perhaps by this"),
+    ):
+        later.hold(bank, shop, 5, "A", seconds=1800)

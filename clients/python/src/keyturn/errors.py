@@ -104,6 +104,10 @@ class Reused(NodeError):
     """It is proved that a payment with another `created` holds the reference for now."""
 
 
+class UsedUnseen(NodeError):
+    """The log proves that the reference is used, but no node shows by which order."""
+
+
 class OrdersPruned(NodeError):
     """A search needs orders that neither the sender's wallet nor any node has."""
 

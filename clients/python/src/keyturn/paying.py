@@ -4,7 +4,15 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 
 from .encoding import encode
-from .errors import KeyFileError, NodeError, ReceiptsPruned, Reused, TooFewSignatures, require
+from .errors import (
+    KeyFileError,
+    NodeError,
+    ReceiptsPruned,
+    Reused,
+    TooFewSignatures,
+    UsedUnseen,
+    require,
+)
 from .intents import Intent, check_intents, payments_among
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
@@ -76,12 +84,14 @@ def pay_together(
             if not tally.results or error.claim not in ("conflict", "stale"):
                 raise
             run.require_all_or_none(intents)
-    receipts = [receipt_in(tally.results[intent.reference]) for intent in intents]
-    settled = [it for it in receipts if it.settled]
-    if 0 < len(settled) < len(receipts):
+    results = [tally.results[intent.reference] for intent in intents]
+    settled = [receipt_in(it) for it in results if is_settled(it)]
+    for conflict in (it for it in results if isinstance(it, Conflict)):
+        raise conflict
+    if 0 < len(settled) < len(results):
         # These are the outcomes of several earlier orders.
         raise Conflict(settled[0])
-    return receipts
+    return [*map(receipt_in, results)]
 
 
 @contextmanager
@@ -176,7 +186,8 @@ class _Run:
                 account = self._queries.account(account.id, deadline)
                 # A member's reference is held with another `created`. Outwaiting that pays twice.
                 is_redated = isinstance(error, Reused) or (account.dated and error.code == "stale")
-                if is_redated or (error.claim not in _OUTDATED and account.keys == held):
+                is_used = is_redated or isinstance(error, UsedUnseen)
+                if is_used or (error.claim not in _OUTDATED and account.keys == held):
                     raise
                 results, unpaid = self._search.ask_nodes(account, self.sort(account, unpaid))
                 self._tally.take(results)

@@ -6,7 +6,7 @@ from functools import partial
 from .blocks import Header
 from .clearing import Hold
 from .encoding import from_hex
-from .errors import KeyturnError, NodeError, Reused, require
+from .errors import KeyturnError, NodeError, Reused, UsedUnseen, require
 from .log import LogEntry, LogProof
 from .node import encoded_field, field
 from .queries import Queries
@@ -121,7 +121,7 @@ class Judge:
                     problem = (
                         f"the reference was used at height {entry.height}, perhaps by this order"
                     )
-                    raise NodeError(error.code, f"{problem}: {error.args[1]}") from None
+                    raise UsedUnseen(error.code, f"{problem}: {error.args[1]}") from None
                 return Conflict(entry)
             return Conflict(first)
         if entry.height not in self._headers:
