@@ -28,5 +28,5 @@ Test: `known_limit_a_left_machine_does_not_take_a_vacant_seat_after_its_peers_ha
 
 ## Copies that the file system hides
 
-A backup that is written in place is noticed because the mark gets a new file at each vote. A full disk has no room for one, and a signer goes on there. That is a choice: stopping it would cost its validator's vote whenever its disk fills. A node stops on a full disk.
+A backup that is written in place is noticed because the mark gets a new file at each vote. A full disk has no room for one, and a signer goes on there for as long as its record need not grow. That is a choice: stopping it would cost its validator's vote whenever its disk fills. A node stops on a full disk.
 With `KEYTURN_TRUST_FILE_SYSTEM`, or a false `record declare-unused`, the operator has overruled the check. All three leave what a snapshot leaves, and share its test.

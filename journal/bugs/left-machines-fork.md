@@ -22,6 +22,8 @@ That certificate has a quorum's votes. So unless that block changed their keys, 
 **Fix.** `keyturn record` moves a record with no `resume`. The new machine names its own record's file, the old one makes its record void and only then hands out the contents for that one file, and taking them replaces the file. So at most one intact record exists, wherever the steps stop.
 A single command that printed a ticket was weighed, but two copies could both have used the ticket.
 
+A tester of forks found that sending to a full disk cost the record. All but the file's last byte is now written before the record is made void.
+
 **Left open.** An operator who resumes a copy and keeps the old record can still get this fork, and [no node can tell](../rollbacks-with-no-trace.md). `resume` and the manual now say to delete that record.
 
 **Tests.** `left_machines_beside_a_restarted_laggard_commit_nothing_at_vacant_seats`, `a_left_machine_does_not_take_a_seat_that_is_still_vacant_long_after_the_raise`,

@@ -85,7 +85,9 @@ impl Command {
             }
             Self::Send { keeper, to, out } => {
                 let destination = Destination::new(&out)?;
-                destination.write(&keeper.with_record(|data| SigningRecord::send(data, to))?)?;
+                let mut parcel = destination.start()?;
+                keeper.with_record(|data| SigningRecord::send(data, to, &mut parcel))?;
+                parcel.finish().map_err(|it| it.context("the record is void, and was not sent"))?;
                 let text = "The record is void here. Give the file to `record receive`";
                 return Ok(Report::new(&json!({"out": out.display().to_string()}), text));
             }

@@ -41,7 +41,9 @@ fn lose_an_epoch_and_give_up(migrates: bool) {
     net.kill(&[0, 1]).unwrap();
     for data in net.all().into_iter().map(|node| net.home(node).data_dir()) {
         let bodies = format!("bodies/{lost_epoch:012}.bodies");
-        for name in [&bodies, "signing.record", "synced.mark"] {
+        // A record that is kept has votes of the blocks that are given up.
+        let record = (!migrates).then_some("signing.record");
+        for name in [&bodies, "synced.mark"].into_iter().chain(record) {
             fs::remove_file(data.join(name)).unwrap();
         }
         let states = ["snapshots", "increments"].map(|name| fs::read_dir(data.join(name)).unwrap());

@@ -16,13 +16,13 @@ use super::fence::{FENCE_KEY, FENCE_NUMBER};
 use super::handovers::ONLY_FILE;
 use super::headers::HEADERS_BIT;
 use super::sealed::{PARTS, file_epochs};
-use crate::durable;
 use crate::frame::is_damage;
 use crate::frame_file::{FrameFile, Frames};
 use crate::layout::{
     BODIES, CERTIFICATES, DOWNLOAD, Folder, GUIDES, HANDOVERS, INCREMENTS, INDEX, SEALED, SNAPSHOTS,
 };
 use crate::references::{References, TableSizes};
+use crate::{SigningRecord, durable};
 
 /// A start works these out again.
 const DERIVED: [&str; 8] = [
@@ -63,6 +63,13 @@ impl ChainStore {
         let aside = Aside(names.find(|it| !it.exists()).expect("there is no end of names"));
         durable::create_dir(&aside.0)?;
         let folder = |kind| Folder::new(data, genesis.hash(), kind);
+        // Its votes and certificates would come back when the new chain reaches their heights.
+        let record = SigningRecord::path(data);
+        if record.exists()
+            && SigningRecord::find(data)?.recovered.records.iter().any(|it| it.height() > last)
+        {
+            aside.take(&record)?;
+        }
         DERIVED.iter().try_for_each(|name| aside.take(&data.join(name)))?;
         aside.take_above(&folder(INCREMENTS), last.0)?;
         aside.take_above(&folder(SNAPSHOTS), last.0)?;

@@ -1,7 +1,7 @@
 //! The two ways in which a record on another disk comes to count as intact. Its node or signer must be stopped.
 //!
-//! A move leaves one intact record at most, wherever it is cut short: the old one is void before its contents
-//! leave, and those fit only the one file that asked for them, which taking them replaces.
+//! A move leaves one intact record at most, wherever it is cut short: the old one is void before all its contents
+//! have left, and those fit only the one file that asked for them, which taking them replaces.
 
 use std::io;
 use std::path::Path;
@@ -62,8 +62,8 @@ impl SigningRecord {
         Ok(Hash::raw(&encode(&(FileId::of(&path)?, fs_err::read(&path)?))))
     }
 
-    /// Makes an intact record void, and returns it as a parcel that only the place `to` takes.
-    pub fn send(data: &Path, to: Hash) -> io::Result<Vec<u8>> {
+    /// Makes an intact record void, and writes it to `out` as a parcel that only the place `to` takes.
+    pub fn send(data: &Path, to: Hash, out: &mut impl io::Write) -> io::Result<()> {
         let Found { recovered: Recovered { records, lost, ids, .. }, label, is_copy } =
             Self::read(data)?.0;
         let Some(label) = label.filter(|it| !(lost || is_copy || it.coverage.is_unknown())) else {
@@ -71,7 +71,11 @@ impl SigningRecord {
         };
         let mut parcel = preamble().to_bytes();
         preamble().framing().push(&mut parcel, 0, &Parcel { to, label, records, ids })?;
-        Self::make_void(data).map(|()| parcel)
+        // A full disk so fails while the record is intact. Nobody takes a parcel that lacks its last byte.
+        let (most, last) = parcel.split_at(parcel.len() - 1);
+        out.write_all(most)?;
+        Self::make_void(data)?;
+        out.write_all(last)
     }
 
     /// Takes what [`Self::send`] has made for this place.

@@ -297,15 +297,27 @@ fn the_copy_of_an_unused_record_is_intact_only_on_its_operators_word() {
     }
 }
 
+fn send(data: &Path, to: Hash) -> std::io::Result<Vec<u8>> {
+    let mut parcel = Vec::new();
+    SigningRecord::send(data, to, &mut parcel).map(|()| parcel)
+}
+
+#[test]
+fn a_record_stays_intact_if_there_is_no_room_to_send_it() {
+    let old = with_a_vote();
+    assert!(SigningRecord::send(old.path(), Hash([1; 32]), &mut &mut [0; 100][..]).is_err());
+    assert!(!reopen(old.path()).lost);
+}
+
 #[test]
 fn a_record_that_is_sent_is_intact_in_one_place_and_only_once() {
     let old = with_a_vote();
     let id = SigningRecord::find(old.path()).unwrap().recovered.ids.unwrap().current();
     let [new, other] = [(); 2].map(|()| copy_of(&old));
     let place = SigningRecord::place(new.path()).unwrap();
-    assert!(SigningRecord::send(other.path(), place).is_err(), "a copy has nothing to send");
-    let parcel = SigningRecord::send(old.path(), place).unwrap();
-    assert!(SigningRecord::send(old.path(), place).is_err());
+    assert!(send(other.path(), place).is_err(), "a copy has nothing to send");
+    let parcel = send(old.path(), place).unwrap();
+    assert!(send(old.path(), place).is_err());
     assert!(SigningRecord::receive(new.path(), &parcel[..parcel.len() - 1]).is_err());
     SigningRecord::receive(new.path(), &parcel).unwrap();
     for data in [&old, &new, &other] {
@@ -324,7 +336,7 @@ fn a_sent_record_does_not_replace_votes_that_it_lacks() {
     let (old, (new, mut record)) = (with_a_vote(), fresh());
     record.append_and_sync(&[vote(2, 64)]).unwrap();
     let place = SigningRecord::place(new.path()).unwrap();
-    let parcel = SigningRecord::send(old.path(), place).unwrap();
+    let parcel = send(old.path(), place).unwrap();
     assert!(SigningRecord::receive(new.path(), &parcel).is_err());
     assert_eq!(reopen(new.path()).records, [vote(2, 64)]);
 }
