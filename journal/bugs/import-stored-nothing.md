@@ -19,3 +19,7 @@ that it had loaded, so a rekey gave the account keys whose file had gone since.
 `test_a_rekey_stores_its_keys_again_if_their_files_have_gone`.
 
 **Cost.** `Wallet.add` opens every key file again, which takes one key derivation for each under a passphrase.
+
+**What is left.** If a signer's own key file is a link to the imported one, the import still succeeds
+(`known_limit_a_signers_link_to_the_imported_file_is_no_copy_of_it`). Only the signer can see that link. Sending it every import would let it refuse, but
+an older signer would then store each repeat as a further key.

@@ -101,7 +101,7 @@ impl OperatorClient {
     pub async fn require_to_last(&self, file: &KeyFile, since: Height) -> Result<()> {
         let view = self.link.watch(|view| Ok((view.height >= since).then(|| view.clone()))).await?;
         let own = self.standing(&view)?;
-        if self.state(&view, file).is_none() {
+        if own.state_of(file.secret.public()).is_none() {
             return Err(failure(REFUSED, NOT_REGISTERED));
         }
         let Some(pending) = view.pending.as_ref().filter(|it| erases_keys(&view, it, own)) else {

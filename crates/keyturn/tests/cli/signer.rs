@@ -489,3 +489,17 @@ fn a_signer_forgets_a_retired_key_whose_file_it_had_lost() {
     let erases = || succeed(operating(&sandbox, retire)).contains("ed25519.0.key");
     assert_eq!([erases(), erases()], [true, false]);
 }
+
+#[test]
+#[should_panic(expected = "the signer has no copy")]
+fn known_limit_a_signers_link_to_the_imported_file_is_no_copy_of_it() {
+    let sandbox = Sandbox::new();
+    let _net = sandbox.stopped_network(&quick(1));
+    let _signer = Signer::with_metrics(&sandbox);
+    move_key(&sandbox);
+    let (stored, source) = (sandbox.path("signer/keys/ed25519.0.key"), sandbox.path("only.key"));
+    fs::rename(&stored, &source).unwrap();
+    std::os::unix::fs::symlink(&source, &stored).unwrap();
+    let import = operating(&sandbox, "key import --home net/node0 only.key").output().unwrap();
+    assert!(!(import.status.success() && stored.is_symlink()), "the signer has no copy");
+}
