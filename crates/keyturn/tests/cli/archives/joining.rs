@@ -19,7 +19,7 @@ fn nodes_of_release_0_3_and_of_this_one_join_by_each_others_snapshots() {
     load_until_a_snapshot(&sandbox, &net);
     await_pruning(&net.node(0).unwrap(), height_of(&opened));
     let follows = |node: &Node| {
-        let paid = sandbox.ok("transfer --from bank --to test:91 --amount 1");
+        let paid = sandbox.ok("transfer --from bank --to test:91 --amount 1 --again");
         await_status(node, "it follows", |now| now.caught_up && now.height >= height_of(&paid));
         sandbox.ok(&format!("account show bank --genesis net/genesis.json --node {}", node.url()));
     };
