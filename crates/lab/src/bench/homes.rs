@@ -14,7 +14,8 @@ use keyturn::test_accounts::TestAccounts;
 use keyturn_chain::{Amount, Checkpoint, Genesis, Height, ValidatorId, Weight};
 use keyturn_crypto::Keys;
 use keyturn_node::Config;
-use keyturn_store::SigningRecord;
+use keyturn_storage::{ChainReader, Record, Recovered};
+use keyturn_store::{ChainStore, Label, SigningRecord};
 use rayon::prelude::*;
 
 use crate::history::{self, Plan, Shape, Sink};
@@ -79,13 +80,18 @@ pub fn continuing(
             ..config
         })
     };
+    let last = ChainStore::open(&history, &plan.genesis)?.certificate(shape.head)?;
     let nodes = lay_out(dir, &plan.genesis, running + 1, configure)?;
     for (index, home) in (0..running).map(|index| (index, nodes.home(index))) {
         match index + 1 < running {
             true => share_data(&history, &home.data_dir())?,
             false => fs::rename(&history, home.data_dir())?,
         }
-        SigningRecord::init(&home.data_dir())?;
+        // A record that lacked its validator's vote for the last block would count as lost.
+        let vote = last.as_ref().and_then(|it| it.vote_of(ValidatorId(index as u32)));
+        let records = Vec::from_iter(vote.map(Record::Signed));
+        let signed = Recovered { records, ..Recovered::default() };
+        SigningRecord::create(&home.data_dir(), &signed, &Label::default())?;
         for secret in plan.signers.secrets(index) {
             home.keys()?.add(secret.clone())?;
         }
