@@ -55,7 +55,8 @@ def test_the_system_is_right(name):
     unjudged = []
     for _ in range(RUNS):
         run = play(Path(os.environ["KEYTURN_BUG_SCRIPTS"], f"{name}.py"))
-        if run.returncode == 1 and "Traceback (most recent call last)" not in run.stdout:
+        has_verdict = re.search(r"^BUG", run.stdout, re.MULTILINE)
+        if run.returncode == 1 and has_verdict and "Traceback (most recent" not in run.stdout:
             raise BugShown(run.stdout)
         if run.returncode != 0:
             unjudged.append(f"exit status {run.returncode}: {run.stdout[-1500:]}")

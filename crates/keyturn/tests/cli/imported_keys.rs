@@ -44,12 +44,18 @@ fn activate(sandbox: &Sandbox, net: &Localnet, change: &str) {
 
 #[test]
 fn a_record_does_not_vouch_for_an_imported_key_that_another_machine_reported_ready() {
+    [true, false].into_iter().for_each(import_a_key_that_another_machine_reports);
+}
+
+fn import_a_key_that_another_machine_reports(has_list: bool) {
     let sandbox = Sandbox::new();
     let net = with_new_keys(&sandbox, NEW);
     // As at an upgrade, it begins its list with both keys at hand.
     net.stop(&[3]).unwrap();
     import(&sandbox, NEW, OLD);
-    fs::remove_file(KnownKeys::beside(&net.home(3).data_dir()).0).unwrap();
+    if !has_list {
+        fs::remove_file(KnownKeys::beside(&net.home(3).data_dir()).0).unwrap();
+    }
     start_until_voting(&net);
     wait_blocks(&net, 3, 30);
     net.kill(&[3]).unwrap();
@@ -97,13 +103,19 @@ fn assert_held_back_after(sandbox: &Sandbox, net: &Localnet, seating: impl FnOnc
 
 #[test]
 fn a_node_that_has_lost_its_keys_takes_the_seat_with_imported_ones() {
+    [true, false].into_iter().for_each(take_the_seat_with_imported_keys);
+}
+
+fn take_the_seat_with_imported_keys(has_list: bool) {
     let sandbox = Sandbox::new();
     let net = with_new_keys(&sandbox, NEW);
     net.kill(&[3]).unwrap();
     fs::remove_dir_all(sandbox.path("net/node3/keys")).unwrap();
     import(&sandbox, NEW, OLD);
     // Earlier releases kept no list.
-    fs::remove_file(KnownKeys::beside(&net.home(3).data_dir()).0).unwrap();
+    if !has_list {
+        fs::remove_file(KnownKeys::beside(&net.home(3).data_dir()).0).unwrap();
+    }
     net.start(&[3]).unwrap();
     activate(&sandbox, &net, REPLACE);
     until("it votes", || reason(&net, 3).is_none());

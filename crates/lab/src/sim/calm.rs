@@ -188,6 +188,7 @@ impl Simulation {
             self.judge.state.governance().colleagues(host.validator).is_some() && others_are_ready;
         let was_harmed = host.damaged_at.is_some() && host.disk.log.is_lost();
         if applies && is_postponed && is_needed && was_harmed && host.is_honest() {
+            assert!(host.disk.log.held.votes().next().is_none(), "an applicant has not voted");
             trace!(self, Story, "m{machine} joins anew");
             self.kill(machine);
             self.machines[machine].disk.log = super::MemoryLog::unused();

@@ -160,6 +160,8 @@ fn only_the_newest_announcement_by_a_members_current_keys_counts() {
     let mut forged = at(9, "c.test:1");
     forged.whereabouts.address = "forger.test:1".into();
     assert_eq!(take(forged, Source::Relay, &classical), None);
+    let places = BTreeSet::from_iter(directory.places().map(|(_, address)| address.as_str()));
+    assert_eq!(places, ["a.test:1", "b.test:1"].into());
 }
 
 #[test]

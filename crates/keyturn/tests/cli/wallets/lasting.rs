@@ -47,6 +47,8 @@ fn a_node_that_has_pruned_everything_proves_each_first_outcome_to_a_wallet_of_ba
 
     // The balance covers only the two new rows.
     write_payments(&sandbox, 9);
+    let unchecked = sandbox.run("pay day.csv --from bank").1;
+    assert!(unchecked["settled"] == 7 && unchecked["stopped"].to_string().contains("pruned"));
     let day = sandbox.ok("pay day.csv --allow-duplicates --from bank");
     assert_eq!((&day["earlier"], &day["settled"]), (&7.into(), &9.into()));
 
