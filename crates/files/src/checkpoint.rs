@@ -36,7 +36,9 @@ impl CheckpointFile {
             return Ok(None);
         }
         let unusable = |cause: String| {
-            FileError::at(&self.path)(format!("{cause}. Put back a copy that you trust"))
+            FileError::at(&self.path)(format!(
+                "{cause}. Put back a good copy, from a source that you trust"
+            ))
         };
         let file = ProofFile::from_bytes(&files::read(&self.path)?);
         let file = file.map_err(|cause| unusable(cause.to_string()))?;

@@ -48,7 +48,7 @@ pub struct ArchiveState {
 }
 
 impl ArchiveState {
-    /// No I/O happens under this lock.
+    /// No I/O happens under this lock, but for the note of a gap that has changed.
     pub fn reconciler(&self) -> MutexGuard<'_, Reconciler> {
         self.reconciler.lock()
     }

@@ -121,6 +121,8 @@ impl Shell {
         let verdict = reconciler.finish(origin.elapsed(), job, outcome, &disk);
         let (root, failure) = (root_of(&reconciler), failure_of(&reconciler));
         let lack = job.span().map(|span| (span, reconciler.lack(span).cloned()));
+        // Before the status can show a gap, and before the root, which alone would call the epoch whole.
+        lack.map_or(Ok(()), |(span, lack)| self.lacks.save(span, lack))?;
         let stock = reconciler.stock();
         drop(reconciler);
 
@@ -136,8 +138,6 @@ impl Shell {
                 node.store.note_read_from_archive(epoch);
             }
         }
-        // Before the root, which alone would say that the epoch is whole.
-        lack.map_or(Ok(()), |(span, lack)| self.lacks.save(span, lack))?;
         if let Some((span, root)) = root.filter(|_| root != earlier_root) {
             self.roots.add(span, root)?;
             tracing::info!(epochs = ?span.epochs(), "archived");

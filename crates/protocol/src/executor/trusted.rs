@@ -41,7 +41,9 @@ impl Trusted {
             named.is_none() && sound.any(|it| it.header.height >= block.height)
         };
         let checkpoint = Checkpoints::of(named, published.filter(|it| !is_passed(it))).latest;
-        let given = [(named, "config.toml"), (published, "genesis.checkpoint")].into_iter();
+        // That file has no checksum, so a flipped bit makes it name another block.
+        let beside = "genesis.checkpoint (if that file is damaged, put back a good copy)";
+        let given = [(named, "config.toml"), (published, beside)].into_iter();
         let given =
             given.filter_map(|(block, file)| Some((block?, format!("the checkpoint in {file}"))));
         let remembered = anchor.as_ref().map(|it| (it.block(), format!("the anchor {file}")));

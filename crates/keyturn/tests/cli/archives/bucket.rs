@@ -149,6 +149,9 @@ fn with_a_pruned_payment(sandbox: &Sandbox) -> (Server, Node, Value) {
     wait_blocks(&net, 0, 10);
     load_until_a_snapshot(sandbox, &net);
     await_pruning(&node, height_of(&paid) + 10);
+    // Epochs are released in any order.
+    let file = format!("bodies/{:012}.bodies", height_of(&paid).0 / 10);
+    until("it has pruned the payment", || !net.home(0).data_dir().join(&file).exists());
     (server, node, paid)
 }
 

@@ -43,7 +43,9 @@ fn a_history_against_the_anchor_is_refused_before_anything_is_kept() {
         assert!(error.contains(words) && !error.contains("remove"), "{error}");
     }
     refuses_a_history_that_changes_after_its_check(&sandbox, moved);
-    // This export ends before a handover, so its last epoch is left to peers.
+    // Without the handover at its end, this export's last epoch is left to peers.
+    let (_, handover) = objects::all(&sandbox, "true", "handovers").into_iter().max().unwrap();
+    fs::remove_file(handover).unwrap();
     let restored = sandbox.ok("restore --home wiped --archive true");
     assert_eq!([&restored["height"], &restored["left_out"]], [moved - 11, 10]);
 }
