@@ -199,8 +199,16 @@ impl From<Rejection> for Failure {
 
 impl From<keyturn_ledger::SnapshotError> for Failure {
     fn from(error: keyturn_ledger::SnapshotError) -> Self {
-        // That includes keys that cannot be read. The snapshot returns at a start that can read them.
-        Self::Lie(error.into())
+        use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+        match error {
+            // A read that fails for now must not cost the snapshot.
+            keyturn_ledger::SnapshotError::Keys(kind, cause)
+                if !matches!(kind, InvalidData | NotFound | UnexpectedEof) =>
+            {
+                io::Error::new(kind, cause).into()
+            }
+            error => Self::Lie(error.into()),
+        }
     }
 }
 

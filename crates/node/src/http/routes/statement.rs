@@ -128,15 +128,10 @@ impl Wanted {
                 let page = self.page(blocks, own.clone())?;
                 self.render(page).ok_or_else(|| damaged("the statement lacks a block"))
             };
-            loop {
-                let blocks = AccountBlocks::with_past(past, self.account, tip);
-                let page = match read(blocks.in_excerpts()) {
-                    Err(error) if is_loss(&error) => read(blocks),
-                    page => page,
-                };
-                if page.is_ok() || !blocks.was_pruned_meanwhile(tip) {
-                    return page;
-                }
+            let blocks = AccountBlocks::with_past(past, self.account, tip);
+            match read(blocks.in_excerpts()) {
+                Err(error) if is_loss(&error) => read(blocks),
+                page => page,
             }
         });
         answer.await
