@@ -136,6 +136,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A node that lagged refused the resend of a settled payment](lagging-node-refuses-a-resend.md)
 - [Every node could prune the last copy](last-copy-pruned.md)
 - [An equivocation was not reported if its second vote came late](late-equivocation.md)
+- [Four finds in the fixes that are still open](late-finds-in-the-fixes.md)
 - [A late `since` paid twice](late-since.md)
 - [A signer ended a lease while its node still counted on it](lease-ended-early.md)
 - [A left machine took the answers of its validator](left-machine-took-the-answers.md)
@@ -295,6 +296,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A restart hid an account's orders](restart-hides-sent-orders.md)
 - [A node that restarted itself seemed to have exited](restart-looks-like-an-exit.md)
 - [A node's own restart read settings that were meant for later](restart-read-later-settings.md)
+- [Fixes of `restore`, audits and bad sectors that are written but not in](restore-and-damage-unfinished.md)
 - [`restore` cut off the only copy of a handover before it wrote it again](restore-cut-the-last-handover.md)
 - [`restore` mended a sealed epoch, and dropped the intact ones after it](restore-dropped-intact-headers.md)
 - [`restore` kept a false history below its checkpoint](restore-kept-a-history-below-a-hole.md)
