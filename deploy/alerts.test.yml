@@ -17,6 +17,23 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples: []
+  - name: programs that keep restarting, beside one that is upgraded and rolled back
+    interval: 5s
+    input_series:
+      - {series: 'up{job="keyturn", instance="slow"}', values: 1 0 0 1 0 1 0 0 1 0 1 0 0}
+      - {series: 'keyturn_start_time_seconds{job="keyturn", instance="quick"}', values: 0+5x12}
+      - {series: 'keyturn_signer_start_time_seconds{job="keyturn-signer", instance="signer"}', values: 0+5x12}
+      - {series: 'keyturn_gateway_start_time_seconds{job="keyturn-gateway", instance="gateway"}', values: 0+5x12}
+      - {series: 'up{job="keyturn", instance="upgraded"}', values: 1 1 0 1 1 1 0 0 1+0x4}
+      - {series: 'keyturn_start_time_seconds{job="keyturn", instance="upgraded"}', values: 0 0 _ 12 12 12 _ _ 38+0x4}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="KeyturnCrashLoop", instance="slow"}', value: 1}
+          - {labels: '{alertname="KeyturnCrashLoop", instance="quick"}', value: 1}
+          - {labels: '{alertname="KeyturnCrashLoop", instance="signer"}', value: 1}
+          - {labels: '{alertname="KeyturnCrashLoop", instance="gateway"}', value: 1}
   - name: a gap in history that is filled after twenty minutes
     interval: 1m
     input_series:

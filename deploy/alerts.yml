@@ -11,6 +11,16 @@ groups:
           summary: "{{ $labels.instance }} does not answer"
           description: Read the end of its log. A failed write or an unknown protocol version stops a node.
           runbook: docs/runbook.md#keyturnnodedown
+      - alert: KeyturnCrashLoop
+        # Each start answers a few scrapes, which begins the time of every other rule anew.
+        expr: >-
+          changes({__name__=~"keyturn(_signer|_gateway)?_start_time_seconds"}[10m]) >= 4
+          or resets(up{job=~"keyturn(-signer|-gateway)?"}[10m]) >= 4
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting"
+          description: Read its log just before a start. It is a node, a signer or a gateway.
+          runbook: docs/runbook.md#keyturncrashloop
       - alert: KeyturnNoCommits
         expr: keyturn_last_commit_age_seconds > 15 and keyturn_caught_up == 1 and keyturn_halted == 0
         labels: {severity: page}

@@ -1,5 +1,8 @@
 //! What this process uses of its machine, and may use.
 
+use std::sync::LazyLock;
+use std::time::{Duration, UNIX_EPOCH};
+
 use axum::response::Response;
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::counter::ConstCounter;
@@ -11,6 +14,9 @@ use crate::extract::typed;
 
 /// The media type of Prometheus's text format.
 const METRICS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
+
+pub(crate) static STARTED: LazyLock<Duration> =
+    LazyLock::new(|| UNIX_EPOCH.elapsed().unwrap_or_default());
 
 #[derive(Debug, Clone, Copy)]
 pub struct Memory {
@@ -39,8 +45,10 @@ pub fn answer_scrape(mut scrape: Registry) -> Response {
     typed(METRICS_TEXT, text)
 }
 
-/// Adds the processor time and the memory to one scrape.
+/// Adds the start, the processor time and the memory to one scrape.
 fn add_usage(scrape: &mut Registry) {
+    let started = ConstGauge::new(STARTED.as_secs_f64());
+    scrape.register("start_time_seconds", "When the process began to serve, since 1970", started);
     let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
     let seconds = ConstCounter::new(cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9);
     scrape.register("cpu_seconds", "Processor time used by all threads", seconds);

@@ -1,7 +1,7 @@
 //! Accepts connections and speaks HTTP/1.1 and HTTP/2 on them.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use axum::Router;
@@ -40,6 +40,7 @@ pub async fn run(
     router: Router,
     connections: Arc<Connections>,
 ) -> io::Result<()> {
+    LazyLock::force(&super::process::STARTED);
     listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(listener)?;
     let builder = Arc::new(builder());
