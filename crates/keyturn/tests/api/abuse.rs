@@ -201,3 +201,52 @@ async fn an_idle_connection_counts_for_the_most_requests_that_it_has_had_open() 
     tokio::time::sleep(std::time::Duration::from_millis(500)).await;
     assert!(held().await > 700_000);
 }
+
+#[tokio::test]
+async fn texts_that_are_no_transfers_count_as_held_while_their_request_waits() {
+    let net = Net::up(&settings(2)).await;
+    net.localnet.kill(&[1]).unwrap();
+    let mut texts = vec![String::new(); MAX_TRANSFERS];
+    texts[0] = hex_of(&net.pay(0, 1, 1, 1));
+    let body = json!({ "transfers": texts }).to_string();
+    let _socket = connect(&net, &(upload_head(body.len()) + &body)).await;
+    let waiting = async || net.metric(0, "keyturn_outstanding_transfers").await;
+    until("the payment to wait", async || (waiting().await == 1.0).then_some(())).await;
+    assert!(net.metric(0, "keyturn_http_held_bytes").await > 400_000.0);
+}
+
+/// All clients have one address, as behind a proxy.
+#[tokio::test]
+async fn no_route_lets_a_client_that_reads_nothing_take_memory_or_shut_others_out() {
+    let net = Net::up(&settings(1)).await;
+    let transfers: Vec<_> = (0..2048).map(|reference| net.pay(0, 1, 1, reference)).collect();
+    net.settle_many(0, &transfers).await;
+    let (order, description) = (&transfers[0].order, net.description().await.clone());
+    let height = net.submit(0, &transfers[0]).await.ok()["height"].to_string();
+    let before = peak_memory(&net).await;
+    for (route, methods) in description["paths"].as_object().unwrap() {
+        let id = match &route[..] {
+            paths::TRANSFER => order.id().to_string(),
+            _ => order.sender.to_string(),
+        };
+        let path = (route.replace("{id}", &id).replace("{height}", &height))
+            .replace("{reference}", &order.reference.to_string());
+        let is_range = [paths::RUNS, paths::CERTIFICATES, paths::BODIES].contains(&&route[..]);
+        let url = net.url(0, &path) + if is_range { "?from=1&to=1000" } else { "" };
+        let client = reqwest::Client::builder().no_proxy().http2_prior_knowledge();
+        let client = client.http2_initial_stream_window_size(1).build().unwrap();
+        let request = match methods.get("post") {
+            Some(_) => client.post(url).header("content-type", BINARY).body(match &route[..] {
+                paths::TRANSFERS => encode(&&transfers[..MAX_TRANSFERS]),
+                paths::LOG_ENTRIES => encode(&vec![order.reference; MAX_TRANSFERS]),
+                _ => encode(&vec![order.sender; 256]),
+            }),
+            None => client.get(url),
+        };
+        let _unread = join_all((0..300).map(|_| request.try_clone().unwrap().send())).await;
+        assert_still_serving(&net).await;
+        let taken = peak_memory(&net).await - before;
+        assert!(taken < 4 * MOST_HELD, "{route} took {} MiB", taken / MIB);
+    }
+    assert!(net.metric(0, "keyturn_http_evictions_total").await > 0.0);
+}

@@ -66,6 +66,15 @@ impl<'a> AccountBlocks<'a> {
         Ok((entries, decoded))
     }
 
+    /// About the most entries that the account can have in the block.
+    pub fn most_entries(&self, read: &BlockRead) -> io::Result<usize> {
+        match read {
+            BlockRead::Whole(body) => Ok(body.transfers.len()),
+            BlockRead::Guided(body) => body.transfers_near(&self.account),
+            BlockRead::Entries(entries) => Ok(entries.len()),
+        }
+    }
+
     pub fn anchor(&self, height: Height, read: &BlockRead) -> io::Result<Option<Anchor>> {
         match read {
             BlockRead::Whole(body) => Ok(Anchor::in_body(&self.account, body)),

@@ -192,6 +192,11 @@ impl GuidedBody {
         Ok(entries)
     }
 
+    /// About how many transfers [`Self::entries`] would decode.
+    pub fn transfers_near(&self, account: &AccountId) -> io::Result<usize> {
+        Ok(self.groups(account)?.len() * GROUP_ITEMS)
+    }
+
     /// As [`Anchor::in_body`].
     pub fn anchor(&self, account: &AccountId) -> io::Result<Option<Anchor>> {
         for group in self.groups(account)? {

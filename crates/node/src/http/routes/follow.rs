@@ -16,7 +16,7 @@ use keyturn_chain::{AccountId, Anchor, StatementPage, encode};
 use tokio::time::{Instant, timeout_at};
 
 use super::accounts::prove;
-use super::statement::{Rendered, Wanted, first_page};
+use super::statement::{Rendered, Turn, Wanted, first_page};
 use crate::http::App;
 use crate::http::extract::{Answer, Form, Path, Query, streamed};
 use crate::http::followed::Interest;
@@ -103,13 +103,15 @@ impl Follower {
         let (news, wanted) = (self.interest.news().borrow_and_update().clone(), self.wanted);
         let render = move |page: Arc<StatementPage>| {
             let (hash_before, to) = (wanted.hash_before?, page.header.height);
+            let turn = Turn::default();
+            turn.wait_for(page.entries.len());
             Wanted { to, ..wanted }.render(StatementPage { hash_before, ..(*page).clone() })
         };
         let page = match news {
             Some(page) if page.header.height < wanted.from => return None,
             Some(page) if page.entries.len() <= FEW_ENTRIES => render(page),
             Some(page) => {
-                let work = self.reader.slowly(Effort::LEAST, move |_| Ok(render(page)));
+                let work = self.reader.page(Effort::LEAST, move |_| Ok(render(page)));
                 Box::pin(work).await.ok().flatten()
             }
             None => None,

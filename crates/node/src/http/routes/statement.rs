@@ -1,7 +1,7 @@
 //! Pages of an account's statement.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use axum::extract::State;
 use keyturn_api::limits::MAX_STATEMENT_ENTRIES;
@@ -12,6 +12,7 @@ use keyturn_chain::{
 };
 use keyturn_crypto::Hash;
 use keyturn_storage::{ChainReader, damaged};
+use tokio::sync::{Mutex, MutexGuard};
 
 use super::accounts::prove;
 use crate::http::App;
@@ -20,6 +21,23 @@ use crate::reader::{AccountBlocks, Effort, Reader};
 
 /// A page ends early once its blocks hold this many transfers, which bounds the work of a request.
 pub const MAX_TRANSFERS_READ: usize = 200_000;
+
+/// A page never ends inside a block, so one block with more entries than this makes it long.
+const FEW_ENTRIES: usize = 16_384;
+
+/// A long page takes several times its length while it is made, so a node makes one at a time.
+#[derive(Default)]
+pub struct Turn(OnceLock<MutexGuard<'static, ()>>);
+
+impl Turn {
+    /// Blocks until so many entries may be worked on, which lasts until this is dropped.
+    pub fn wait_for(&self, entries: usize) {
+        static LONG_PAGE: Mutex<()> = Mutex::const_new(());
+        if entries > FEW_ENTRIES {
+            self.0.get_or_init(|| LONG_PAGE.blocking_lock());
+        }
+    }
+}
 
 #[derive(Clone, Copy)]
 pub struct Wanted {
@@ -106,7 +124,7 @@ impl Wanted {
         let has_archive = reader.has_archive();
         let on_disk = reader.page(Effort(self.limit.min(blocks as usize)), move |store| {
             let (blocks, read) = (AccountBlocks::on_disk(store, self.account), |blocks| {
-                self.page(blocks, copy.clone()).map(|page| self.render(page))
+                self.page(blocks, copy.clone())
             });
             match read(blocks.in_excerpts()) {
                 Ok(Some(page)) => Ok(Some(page)),
@@ -125,8 +143,8 @@ impl Wanted {
         let on_disk = on_disk.await?.ok_or_else(|| ErrorCode::Pruned.because(lacking));
         let answer = reader.or_from_archive(on_disk, move |past| {
             let read = |blocks| {
-                let page = self.page(blocks, own.clone())?;
-                self.render(page).ok_or_else(|| damaged("the statement lacks a block"))
+                self.page(blocks, own.clone())?
+                    .ok_or_else(|| damaged("the statement lacks a block"))
             };
             let blocks = AccountBlocks::with_past(past, self.account, tip);
             match read(blocks.in_excerpts()) {
@@ -137,28 +155,32 @@ impl Wanted {
         answer.await
     }
 
-    /// The page that the held bodies give. It is whole only if none that it needs is missing.
+    /// The page that the held bodies give, unless one that it needs is missing.
     fn page(
         self,
         blocks: AccountBlocks<'_>,
         own: (AccountProof, Header),
-    ) -> io::Result<StatementPage> {
-        let (lead_in, page) =
-            blocks.both(|| self.lead_in(blocks), || self.without_lead_in(blocks, own));
-        let ((hash_before, earlier), page) = (lead_in?, page?);
-        Ok(StatementPage { hash_before, entries: [earlier, page.entries].concat(), ..page })
+    ) -> io::Result<Option<Rendered>> {
+        let turn = Turn::default();
+        let (lead_in, page) = blocks
+            .both(|| self.lead_in(blocks, &turn), || self.without_lead_in(blocks, own, &turn));
+        let ((hash_before, earlier), mut page) = (lead_in?, page?);
+        page.entries.splice(..0, earlier);
+        Ok(self.render(StatementPage { hash_before, ..page }))
     }
 
     fn without_lead_in(
         self,
         blocks: AccountBlocks<'_>,
         (proof, tip): (AccountProof, Header),
+        turn: &Turn,
     ) -> io::Result<StatementPage> {
         let bodies = blocks.within(self.from..=tip.height, self.to, self.limit)?;
         let (mut entries, mut transfers_read) = (Vec::new(), 0);
         let mut end = (Anchor::State(proof), tip);
         for (count, block) in (1..).zip(bodies) {
             let (height, read) = block?;
+            turn.wait_for(blocks.most_entries(&read)?);
             let (own, decoded) = blocks.entries(height, &read)?;
             entries.extend(own);
             transfers_read += decoded;
@@ -180,12 +202,13 @@ impl Wanted {
     }
 
     /// The account's last entry before the range, if it has one, and the running hash before that.
-    fn lead_in(self, blocks: AccountBlocks<'_>) -> io::Result<(Hash, Vec<Entry>)> {
+    fn lead_in(self, blocks: AccountBlocks<'_>, turn: &Turn) -> io::Result<(Hash, Vec<Entry>)> {
         if let Some(hash) = self.hash_before {
             return Ok((hash, Vec::new()));
         }
         let Some(last) = blocks.last_before(self.from)? else { return Ok(Default::default()) };
         let hash = blocks.last_before(last.height)?.map(|earlier| earlier.posting.entries_hash);
+        turn.wait_for(blocks.most_entries(&last.read)?);
         let (mut entries, _) = blocks.entries(last.height, &last.read)?;
         Entry::set_balances(&mut entries, last.posting.balance);
         let folded = entries.drain(..entries.len().saturating_sub(1));
@@ -210,5 +233,30 @@ impl Wanted {
         };
         let bytes = serde_json::to_vec(&record).expect("a record has a form in JSON");
         Some(Rendered { bytes, through, hash_after })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::channel;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_long_page_waits_for_another_and_a_short_one_for_none() {
+        let (first, (passed, has_passed)) = (Turn::default(), channel());
+        first.wait_for(FEW_ENTRIES + 1);
+        first.wait_for(FEW_ENTRIES + 1);
+        std::thread::spawn(move || {
+            for entries in [FEW_ENTRIES, FEW_ENTRIES + 1] {
+                Turn::default().wait_for(entries);
+                passed.send(entries).unwrap();
+            }
+        });
+        assert_eq!(has_passed.recv(), Ok(FEW_ENTRIES));
+        has_passed.recv_timeout(Duration::from_millis(100)).unwrap_err();
+        drop(first);
+        has_passed.recv().unwrap();
     }
 }

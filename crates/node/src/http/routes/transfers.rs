@@ -29,6 +29,8 @@ use crate::reader::Reader;
 /// How many times its own length a quoted transfer takes while an answer is made of it.
 const FRAME_COPIES: usize = 2;
 const JSON_COPIES: usize = 8;
+/// About what a text that is no transfer takes until the answer. Admission bounds only the others.
+const MALFORMED_BYTES: usize = 512;
 
 /// Submits one or many signed transfers, and answers after the commit with a result for each payment.
 ///
@@ -126,6 +128,10 @@ async fn settle(app: &App, payload: &Payload, texts: &[String]) -> Answer<Vec<Tr
         }
     }
     require_at_most(MAX_JSON_PAYMENTS, "payments in JSON", parsed.len())?;
+    let closed =
+        || ErrorCode::Undecided.because("the connection is closed, since it held too much");
+    let unparsed = parsed.iter().filter(|it| it.is_err()).count();
+    let _errors = payload.connection.reserve(MALFORMED_BYTES * unparsed).ok_or_else(closed)?;
     let (sender, mut progress) = unbounded_channel();
     let connection = payload.connection.clone();
     app.admission.submit(Client::at(connection.address), transfers, move |reply| {
@@ -165,8 +171,6 @@ async fn settle(app: &App, payload: &Payload, texts: &[String]) -> Answer<Vec<Tr
             }
         }
     }
-    let closed =
-        || ErrorCode::Undecided.because("the connection is closed, since it held too much");
     Ok(results.into_iter().collect::<Option<_>>().ok_or_else(closed)?)
 }
 
