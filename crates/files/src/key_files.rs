@@ -63,7 +63,12 @@ impl KeyFiles {
     /// Reads the files that are new, changed or due for another try. It says whether any was read
     /// or is gone, and gives the errors, but not those of another try.
     pub fn scan(&mut self, now: Instant) -> (bool, Vec<FileError>) {
-        let paths = self.dir.paths();
+        let paths = self.dir.renew_passphrase().and_then(|is_new| {
+            if is_new {
+                self.files.values_mut().for_each(|file| file.stamp = None);
+            }
+            self.dir.paths()
+        });
         self.is_unlisted = paths.is_err();
         let paths = match paths {
             Ok(paths) => paths,

@@ -26,6 +26,7 @@ const MAX_FILE_BYTES: u64 = 64 * 1024;
 pub struct KeyDir {
     dir: PathBuf,
     passphrase: Option<Zeroizing<String>>,
+    is_from_environment: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -38,12 +39,21 @@ pub struct KeyFile {
 
 impl KeyDir {
     pub fn new(dir: PathBuf, passphrase: Option<Zeroizing<String>>) -> Self {
-        Self { dir, passphrase }
+        Self { dir, passphrase, is_from_environment: false }
     }
 
     pub fn from_environment(dir: PathBuf) -> Result<Self, FileError> {
         let passphrase = passphrase_from_environment(&dir)?;
-        Ok(Self::new(dir, passphrase))
+        Ok(Self { dir, passphrase, is_from_environment: true })
+    }
+
+    /// Takes the passphrase that a new process would get, and says whether that is another.
+    pub(crate) fn renew_passphrase(&mut self) -> Result<bool, FileError> {
+        if !self.is_from_environment {
+            return Ok(false);
+        }
+        let old = std::mem::replace(&mut self.passphrase, passphrase_from_environment(&self.dir)?);
+        Ok(old != self.passphrase)
     }
 
     /// Every file whose name ends in `.key`. A missing directory holds none.

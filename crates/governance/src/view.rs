@@ -196,7 +196,9 @@ impl Governance {
             }
             Some(scheme) => format!("no {scheme} key is registered"),
             None if slot.locked && answer == Some(Answer::Declined) => {
-                "its node has declined: it lacks a private key, or needs a newer build".to_owned()
+                "its node has declined, and logs why: it may lack a private key, links or the log of \
+                 references, need a newer build, or be unable to write its home"
+                    .to_owned()
             }
             None if slot.locked => "its node had not reported ready at the cut-off".to_owned(),
             None if self.height < opens && matches!(slot.delay, Some(Delay::NotReady { .. })) => {
@@ -210,8 +212,8 @@ impl Governance {
                  another home than the one that made its keys"
                     .to_owned()
             }
-            None => "its node has not reported ready: it may be down, lack a private key, or need \
-                     a newer build"
+            None => "its node has not reported ready: it may be down, lack a private key or the log \
+                     of references, need a newer build, or be unable to write its home"
                 .to_owned(),
         }
     }

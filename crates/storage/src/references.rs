@@ -115,6 +115,12 @@ pub trait ReferenceLog: Debug + Send + Sync {
         self.find(&[]).ok().map(|uses| uses.through)
     }
 
+    /// Whether it has all references that the state at `height` has let go of. Until then, a node can
+    /// judge no lasting payment.
+    fn serves(&self, height: Height, window_blocks: u64) -> bool {
+        self.through() >= Some(height.back(window_blocks))
+    }
+
     /// The path of an entry in `tree`, all of whose entries it holds.
     fn path(&self, index: u64, tree: &Frontier) -> io::Result<Vec<Hash>> {
         let (at, peak) = peak_over(index, tree.size()).expect("the entry is in the tree");

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use keyturn_api::{NextCommittee, paths};
 use keyturn_chain::control::Applicant;
@@ -23,6 +24,8 @@ use crate::operator::{Descriptor, NodeAccess, signed};
 use crate::output::Report;
 use crate::timeout::Timeout;
 use crate::{files, source};
+
+const ASK_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Debug, clap::Args)]
 pub struct Init {
@@ -173,7 +176,7 @@ impl Init {
             return genesis.committee().member(id).map(|_| id).ok_or(failure(BAD_INPUT, why));
         };
         let link = NodeAccess::new(url)?;
-        let view = block_on(self.timeout.wait_for("the node", link.view()))?;
+        let view = block_on(self.timeout.wait_for("the node", link.last_view()))?;
         link.require_network(&view, genesis.hash())?;
         let why = format!("{} knows no validator {id}", link.node().url());
         view.validator(id).map(|_| id).ok_or(failure(BAD_INPUT, why))
@@ -186,12 +189,18 @@ impl Init {
             return self.choose(&founder_ids(genesis, keyring))?.ok_or(failure(BAD_INPUT, why));
         };
         let (link, network) = (NodeAccess::new(url)?, genesis.hash());
-        let find = |view: &GovernanceView| {
-            link.require_network(view, network)?;
-            self.choose(&holders_in(view, keyring))
+        let find = async {
+            loop {
+                let view = link.last_view().await?;
+                link.require_network(&view, network)?;
+                if let Some(id) = self.choose(&holders_in(&view, keyring))? {
+                    return Ok(id);
+                }
+                tokio::time::sleep(ASK_EVERY).await;
+            }
         };
         let awaited = "the approval of a proposal that names this home's keys";
-        block_on(self.timeout.wait_for(awaited, link.watch(find)))
+        block_on(self.timeout.wait_for(awaited, find))
     }
 
     /// Picks among the validators whose keys the home has. In a token of release 0.2 they may be many.

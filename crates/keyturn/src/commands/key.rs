@@ -19,7 +19,9 @@ use super::homes::{Homes, Via};
 use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, WithCode};
 use crate::files::directory_of;
-use crate::operator::{Descriptor, NodeAccess, OperatorClient, Outcome, ceremony, grants};
+use crate::operator::{
+    Descriptor, NodeAccess, OperatorClient, Outcome, ceremony, grants, last_schedule,
+};
 use crate::output::{Report, progress};
 
 #[derive(Debug, clap::Subcommand)]
@@ -270,12 +272,14 @@ fn list(home: &Home, via: &Via) -> Result<Report> {
     let link = NodeAccess::new(via.node.as_deref().unwrap_or(&config.api_url()))?;
     // The files are worth listing most of all when the node is down.
     let view = async {
-        let view = link.node().schedule().await?.governance;
-        link.require_network(&view, home.genesis()?.hash()).map(|()| view)
+        let has_caught_up = link.node().status().await?.caught_up;
+        let view = last_schedule(link.node()).await?.governance;
+        link.require_network(&view, home.genesis()?.hash()).map(|()| (view, has_caught_up))
     };
-    let view = block_on(link.warning_if_old(via.timeout, view))
+    let (view, has_caught_up) = block_on(link.warning_if_old(via.timeout, view))
         .inspect_err(|error| progress(format_args!("the keys' states are unknown: {error:#}")))
-        .ok();
+        .ok()
+        .unzip();
     let standing = view.as_ref().zip(config.validator).and_then(|(view, id)| view.validator(id));
     let holder = |file: &KeyFile| {
         let own =
@@ -293,7 +297,8 @@ fn list(home: &Home, via: &Via) -> Result<Report> {
     }
     let state = |file: &KeyFile| match holder(file) {
         Some((_, state)) => state.to_string(),
-        None => view.as_ref().map_or("unknown", |_| "unused").to_owned(),
+        // A block that the node lacks may have registered it.
+        None => if has_caught_up == Some(true) { "unused" } else { "unknown" }.to_owned(),
     };
     let keys = files
         .iter()

@@ -3,7 +3,7 @@
 use std::fmt::{self, Write};
 use std::path::PathBuf;
 
-use keyturn_api::{Missing, NetworkStatus, Status, paths};
+use keyturn_api::{Absence, Missing, NetworkStatus, Status, paths};
 use keyturn_client::Node;
 use keyturn_node::Home;
 use serde::Serialize;
@@ -34,8 +34,9 @@ pub struct Args {
 #[derive(Serialize)]
 struct Seen {
     url: String,
+    /// A node may give this only to its operator.
     #[serde(flatten)]
-    network: NetworkStatus,
+    network: Option<NetworkStatus>,
     node: Status,
 }
 
@@ -48,7 +49,9 @@ impl Args {
         };
         let ask = async |url: &String| {
             let node = Node::new(url)?;
-            let network = node.get(paths::NETWORK, &()).await?;
+            node.status().await?;
+            // This waits at a node that has just started, so the status is read again.
+            let network = node.get(paths::NETWORK, &()).await.ok();
             Ok(Seen { url: node.url().to_owned(), network, node: node.status().await? })
         };
         // A frozen node must not keep the operator from the next one.
@@ -64,39 +67,47 @@ impl Args {
 
 impl Seen {
     fn write(&self, out: &mut String) -> fmt::Result {
-        let NetworkStatus { height, quiet_ms, total_weight, needed_weight, voting_weight, .. } =
-            self.network;
-        let quiet = span(quiet_ms / 1000);
-        match (self.network.halted, self.node.caught_up) {
-            (true, _) if self.network.cut_off => {
+        let Some(network) = &self.network else {
+            let state = match (self.node.halted, self.node.caught_up) {
+                (true, _) => "Halted or cut off",
+                (false, true) => "Committing blocks,",
+                (false, false) => "Behind or halted",
+            };
+            writeln!(out, "{state} at height {}", self.node.height)?;
+            writeln!(out, "This address does not tell who is missing: ask the node's operator")?;
+            return self.write_node(out);
+        };
+        self.write_chain(network, out)?;
+        write_weight(network, out)?;
+        self.write_node(out)?;
+        write_missing(network, out)
+    }
+
+    fn write_chain(&self, network: &NetworkStatus, out: &mut String) -> fmt::Result {
+        let (height, quiet) = (network.height, span(network.quiet_ms / 1000));
+        match (network.halted, self.node.caught_up) {
+            (true, _) if network.cut_off => {
                 writeln!(out, "Halted or cut off at height {height}: no block for {quiet}")?
             }
             (true, _) => writeln!(out, "Halted at height {height}: no block for {quiet}")?,
             (false, true) => writeln!(out, "Committing blocks, at height {height}")?,
-            (false, false) if self.network.follower && self.node.headers == height => {
+            (false, false) if network.follower && self.node.headers == height => {
                 writeln!(out, "Behind or halted at height {height}: no block for {quiet}")?
             }
             (false, false) => writeln!(out, "This node is behind, at height {height}")?,
         }
-        if self.network.time_is_behind {
+        if network.time_is_behind {
             writeln!(out, "Payments wait until the blocks' time has caught up with the clocks")?;
         }
-        let unknown = self.network.unknown_weight;
-        let margin = match voting_weight.0.checked_sub(needed_weight.0) {
-            _ if unknown.0 > 0 => format!("this node cannot see a further {unknown}"),
-            Some(0) => "none to spare".to_owned(),
-            Some(spare) => format!("{spare} to spare"),
-            None => format!("{} short", needed_weight.0 - voting_weight.0),
-        };
-        writeln!(
-            out,
-            "Weight {voting_weight} of {total_weight} votes, and it takes {needed_weight}: {margin}"
-        )?;
+        Ok(())
+    }
+
+    fn write_node(&self, out: &mut String) -> fmt::Result {
+        let is_stranded = self.network.as_ref().is_some_and(|it| it.stranded);
+        let is_halted = self.network.as_ref().map_or(self.node.halted, |it| it.halted);
         let url = &self.url;
         match (self.node.validator, &self.node.reason) {
-            (None, Some(why)) if self.network.stranded => {
-                writeln!(out, "{url} is a follower: {why}")?
-            }
+            (None, Some(why)) if is_stranded => writeln!(out, "{url} is a follower: {why}")?,
             (None, _) => writeln!(out, "{url} is a follower. Only a validator has links to all.")?,
             (Some(id), None) => writeln!(out, "{url} is validator {id}, and votes")?,
             (Some(id), Some(why)) if self.node.standby => {
@@ -106,9 +117,9 @@ impl Seen {
                 writeln!(out, "{url} is validator {id}, and does not vote: {why}")?
             }
         }
-        if self.network.halted && self.node.headers > self.node.height {
+        if is_halted && self.node.headers > self.node.height {
             writeln!(out, "{}", super::resume::lacked_blocks(&self.node))?;
-        } else if self.network.halted {
+        } else if is_halted {
             writeln!(out, "Its last block is {}:{}", self.node.height, self.node.hash)?;
         }
         if let Some(archived) = self.node.archived {
@@ -118,25 +129,46 @@ impl Seen {
                 .iter()
                 .try_for_each(|why| writeln!(out, "  Trouble: {why}"))?;
         }
-        if self.network.cut_off {
-            writeln!(
-                out,
-                "It hears so few that the others may be committing without it. Ask another node too."
-            )?;
-        }
-        if !self.network.missing.is_empty() {
-            writeln!(out, "\nMissing")?;
-        }
-        self.network.missing.iter().try_for_each(
-            |Missing { validator, operator, weight, reason }| {
-                writeln!(
-                    out,
-                    "  validator {validator} of {operator}, weight {weight}: {}",
-                    reason.explain()
-                )
-            },
-        )
+        Ok(())
     }
+}
+
+fn write_weight(network: &NetworkStatus, out: &mut String) -> fmt::Result {
+    let NetworkStatus { total_weight, needed_weight, voting_weight, unknown_weight, .. } = *network;
+    let starting = network.missing.iter().filter(|it| it.reason == Absence::Restarting);
+    let starting: u64 = starting.map(|it| it.weight.0).sum();
+    let short = needed_weight.0.saturating_sub(voting_weight.0 + starting);
+    let margin = match voting_weight.0.checked_sub(needed_weight.0) {
+        _ if unknown_weight.0 > 0 => format!("this node cannot see a further {unknown_weight}"),
+        Some(0) => "none to spare".to_owned(),
+        Some(spare) => format!("{spare} to spare"),
+        None if starting == 0 => format!("{short} short"),
+        None if short == 0 => format!("{starting} more are starting"),
+        None => format!("{starting} more start with a quorum, which is {short} short"),
+    };
+    writeln!(
+        out,
+        "Weight {voting_weight} of {total_weight} votes, and it takes {needed_weight}: {margin}"
+    )
+}
+
+fn write_missing(network: &NetworkStatus, out: &mut String) -> fmt::Result {
+    if network.cut_off {
+        writeln!(
+            out,
+            "It hears so few that the others may be committing without it. Ask another node too."
+        )?;
+    }
+    if !network.missing.is_empty() {
+        writeln!(out, "\nMissing")?;
+    }
+    network.missing.iter().try_for_each(|Missing { validator, operator, weight, reason }| {
+        writeln!(
+            out,
+            "  validator {validator} of {operator}, weight {weight}: {}",
+            reason.explain()
+        )
+    })
 }
 
 fn span(seconds: u64) -> String {

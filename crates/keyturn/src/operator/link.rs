@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keyturn_api::{ErrorCode, Status, Validators};
+use keyturn_api::{ErrorCode, ScheduleReport, StateQuery, Status, Validators, paths};
 use keyturn_chain::control::view::{Ending, GovernanceView, Stage};
 use keyturn_chain::control::{Control, ProposalId, Ruling};
 use keyturn_chain::{Era, Height};
@@ -23,6 +23,17 @@ const CURRENT_PATIENCE: Duration = Duration::from_secs(3);
 /// How far one node may be behind the one that told the operator of a proposal.
 const LAG_BLOCKS: u64 = 3;
 const LAG: Duration = Duration::from_secs(3);
+
+/// A validator that has started in a halt gives its schedule only to those who accept an old one.
+pub async fn last_schedule(node: &Node) -> Result<ScheduleReport, Error> {
+    match node.schedule().await {
+        Err(error) if error.api_code() == Some(ErrorCode::CatchingUp) => {
+            let own = node.get(paths::SCHEDULE, &StateQuery { stale: Some(true) }).await;
+            own.map_err(|_| error)
+        }
+        answer => answer,
+    }
+}
 
 /// A node, and any others that may stand in while it fails.
 #[derive(Clone)]
@@ -51,6 +62,11 @@ impl NodeAccess {
 
     pub async fn view(&self) -> Result<GovernanceView> {
         Ok(self.persist(|node| async move { node.schedule().await }).await?.governance)
+    }
+
+    /// As [`Self::view`], for a command that has to work in a halt too.
+    pub async fn last_view(&self) -> Result<GovernanceView> {
+        Ok(self.persist(|node| async move { last_schedule(&node).await }).await?.governance)
     }
 
     pub(super) async fn eras(&self) -> Result<Vec<Era>> {

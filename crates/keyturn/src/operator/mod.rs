@@ -16,7 +16,7 @@ mod retirement;
 
 pub use client::{OperatorClient, Outcome, Proposed, Terms};
 pub use descriptor::Descriptor;
-pub use link::NodeAccess;
+pub use link::{NodeAccess, last_schedule};
 pub use migration::{enact, migrate};
 
 use crate::failure::{Result, WithCode};

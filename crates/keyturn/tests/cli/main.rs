@@ -29,6 +29,7 @@ mod golden;
 mod guarded;
 mod halted;
 #[cfg(feature = "protocol-2")]
+mod hindrances;
 mod histories;
 mod history;
 mod hostile;

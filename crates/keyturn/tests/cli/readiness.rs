@@ -139,8 +139,7 @@ fn check_names_a_validator_whose_signer_could_not_start_again() {
 }
 
 #[test]
-#[should_panic(expected = "it counts on keys that no restart would open")]
-fn known_limit_a_key_whose_passphrase_is_lost_does_not_count_as_ready() {
+fn a_key_whose_passphrase_is_lost_does_not_count_as_ready() {
     let sandbox = Sandbox::new();
     let net = sandbox.stopped_network(&quick(1));
     let with_passphrase = |words: &str| {
@@ -154,8 +153,10 @@ fn known_limit_a_key_whose_passphrase_is_lost_does_not_count_as_ready() {
     let _node = Signer(with_passphrase("node --home net/node0").stderr(log).spawn().unwrap());
     until("it votes", || fs::read_to_string(sandbox.path("log")).unwrap().contains("INFO voting"));
     fs::write(sandbox.path("passphrase"), "another").unwrap();
-    wait_blocks(&net, 0, 20);
-    assert!(has_unusable_key(&net), "it counts on keys that no restart would open");
+    until("it counts on no key that a restart would not open", || has_unusable_key(&net));
+    wait_blocks(&net, 0, 2);
+    fs::write(sandbox.path("passphrase"), "sesame").unwrap();
+    is_named_while_gone(&sandbox, &net, "passphrase");
 }
 
 pub fn has_unusable_key(net: &Localnet) -> bool {

@@ -9,8 +9,8 @@ use std::time::Duration;
 use keyturn_api::{ApiError, ErrorCode};
 use keyturn_chain::Height;
 use keyturn_mempool::admission::Ticket;
-use keyturn_protocol::Status;
 use keyturn_protocol::wiring::admission;
+use keyturn_protocol::{Standing, Status};
 use keyturn_storage::ChainReader;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::oneshot;
@@ -39,18 +39,18 @@ impl App {
             && !self.lacks_references()
     }
 
-    /// Whether its index ends before the window that its ledger holds. It can then judge no lasting payment.
     pub fn lacks_references(&self) -> bool {
-        let needed = self.handle.reached.read().height.back(self.handle.genesis.window_blocks);
-        self.handle.store.references().through() < Some(needed)
+        let height = self.handle.reached.read().height;
+        !self.handle.store.references().serves(height, self.handle.genesis.window_blocks)
     }
 
     /// Whether this is a validator with its signing record, which sees no commits and knows of no
-    /// block that it lacks.
+    /// block that it lacks. It may lack its keys.
     pub fn waits_with_its_record(&self) -> bool {
-        let Status { stalled, follows, record_lost, .. } = self.handle.view.borrow().status;
-        stalled
-            && !(follows || record_lost)
+        let replica = self.handle.view.borrow().status.clone();
+        replica.stalled
+            && !(replica.standing == Standing::NotAMember || self.stands_by())
+            && !(replica.record_lost || self.lacks_voted_blocks(&replica))
             && self.reader.tip().is_ok_and(|tip| tip >= self.known_height())
     }
 

@@ -75,12 +75,14 @@ pub async fn follow(app: &App) {
     }
 }
 
-/// Has the mesh tell peers of a registered key that this node cannot use, for `schedule check`.
+/// Has the mesh tell peers if its keys or its home would keep this node from reporting ready,
+/// for `schedule check`.
 fn note_keys(app: &App) {
     let Some(me) = app.handle.config.validator else { return };
     let usable = app.handle.usable_keys.read().clone();
     let lacks = app.reader.ledger(|at| at.state.governance().has_unusable_key(me, &usable));
-    *app.handle.board.unusable_key.lock() = lacks.unwrap_or(false);
+    *app.handle.board.unusable_key.lock() =
+        lacks.unwrap_or(false) || app.handle.store.is_home_unwritable();
 }
 
 fn note_new_seats(app: &App) {

@@ -168,9 +168,10 @@ impl Scrape {
 
     fn node(&mut self, app: &App) {
         let status = app.status();
+        let lacks_signer = app.handle.signer_trouble.read().is_some();
         let standing = match app.handle.view.borrow().status.standing {
             Standing::MissingKey(_) | Standing::Unregistered(_) if status.standby => "standby",
-            Standing::Voting if app.lacks_signer() => "missing_key",
+            Standing::Voting if lacks_signer => "missing_key",
             Standing::Voting => "voting",
             Standing::CatchingUp => "catching_up",
             Standing::Waiting(_) | Standing::Claiming => "waiting",
@@ -189,7 +190,7 @@ impl Scrape {
         self.gauge("voting", "1 if this node votes", status.voting);
         self.gauge("caught_up", "1 if this node serves clients", status.caught_up);
         self.gauge("record_lost", "1 if its signing record is marked as lost", status.record_lost);
-        self.gauge("signer_failing", "1 if its signer gives it no signatures", app.lacks_signer());
+        self.gauge("signer_failing", "1 if its signer gives it no signatures", lacks_signer);
         let stands_by = app.handle.stands_by.load(Relaxed);
         self.gauge("standby", "1 if its signer serves another node", stands_by);
         self.seconds(
@@ -343,7 +344,11 @@ impl Scrape {
             (pending.terms.activation_height.0, pending.ready_weight.0, pending.needed_weight.0)
         });
         let is_postponed = pending.is_some_and(|pending| pending.state == Stage::Postponed);
-        let lacks_key = pending.is_some() && own.is_some_and(|own| !own.registered);
+        // A validator that the proposal removes is not among those.
+        let mut not_ready = pending.iter().flat_map(|pending| &pending.not_ready);
+        let lacks_key = own.is_some_and(|own| {
+            !own.registered && not_ready.any(|it| it.validator == own.validator)
+        });
         let usable = app.handle.usable_keys.read().clone();
         let awaits_own = pending.zip(own).is_some_and(|(pending, own)| {
             pending.state == Stage::Locked || (own.registered && !own.ready)

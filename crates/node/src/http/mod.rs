@@ -5,6 +5,7 @@ mod extract;
 mod feed;
 mod followed;
 mod gaps;
+mod hindrance;
 mod metrics;
 mod milestones;
 mod network;

@@ -44,25 +44,6 @@ impl App {
         self.handle.disk.trouble().filter(|it| lags || matches!(it, DiskTrouble::Hung(_)))
     }
 
-    /// Why this node casts no votes, if it casts none.
-    pub fn own_absence(&self) -> Option<Absence> {
-        if self.disk_trouble().is_some() {
-            return Some(Absence::SlowDisk);
-        }
-        Some(match self.handle.view.borrow().status.standing {
-            Standing::Voting if self.lacks_signer() => Absence::NoKey,
-            Standing::Voting => return None,
-            Standing::CatchingUp => Absence::Behind,
-            Standing::Waiting(_) | Standing::Claiming => Absence::Restarting,
-            Standing::HeldBack => Absence::HeldBack,
-            Standing::CutOff => Absence::CutOff,
-            Standing::Twin => Absence::Twin,
-            Standing::Unregistered(_) | Standing::MissingKey(_) => Absence::NoKey,
-            Standing::NotAMember => Absence::Silent,
-            Standing::Stopping => Absence::Stopping,
-        })
-    }
-
     pub fn network_status(&self) -> NetworkStatus {
         let committee = self.committee();
         let View { status, latest_attendance } = self.handle.view.borrow().clone();
@@ -140,8 +121,11 @@ fn sight(
     let said = condition.filter(|_| !follows).and_then(|condition| condition.trouble());
     Sight::Missing(match attendance {
         _ if !committee.is_keyed(member) => Absence::NoKey,
-        Some(Attendance::Voting) if said == Some(Absence::SlowDisk) => Absence::SlowDisk,
-        Some(Attendance::Voting) => return Sight::Voting,
+        // Votes come from a node that cannot store blocks, and from one that cannot judge payments.
+        Some(Attendance::Voting) => match said {
+            Some(cause @ (Absence::SlowDisk | Absence::Behind)) => cause,
+            _ => return Sight::Voting,
+        },
         // A node with no ledger yet takes no attendance.
         None if is_linked => return said.map_or(Sight::Unknown, Sight::Missing),
         None | Some(Attendance::Unlinked) if follows => return Sight::Unknown,

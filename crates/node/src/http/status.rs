@@ -2,52 +2,24 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use keyturn_api::STRANDED;
 use keyturn_api::{Earliest, Seat, Status};
-use keyturn_chain::Height;
-use keyturn_protocol::Standing;
 use keyturn_protocol::executor::Reached;
-use keyturn_protocol::wiring::admission::lacks_references;
 use keyturn_storage::{ChainReader, Proofs};
 
 use super::App;
+use super::hindrance::Hindrance;
 
 impl App {
     pub fn stands_by(&self) -> bool {
         self.handle.stands_by.load(Relaxed)
     }
 
-    /// Its replica may still say that it votes, between one failed signature and the next.
-    pub fn lacks_signer(&self) -> bool {
-        self.handle.signer_trouble.read().is_some()
-    }
-
     pub fn status(&self) -> Status {
         let store = &self.handle.store;
         let replica = self.handle.view.borrow().status.clone();
-        let standing = Some(&replica.standing).filter(|it| **it != Standing::Voting);
-        let never_signs = self.stands_by() || replica.standing == Standing::NotAMember;
-        let voted_at = self.handle.voted_at;
-        let lacks_voted_blocks = replica.stalled
-            && replica.open_height > Height::GENESIS
-            && store.extent().headers.next() < voted_at.back(1);
-        let signer_trouble = self.handle.signer_trouble.read().clone();
-        let reason = match self.disk_trouble() {
-            Some(disk) => Some(disk.to_string()),
-            None if never_signs && replica.stranded => Some(STRANDED.to_owned()),
-            None if self.stands_by() => Some("standing by: its signer serves another node".into()),
-            None => match (standing, signer_trouble) {
-                (Some(standing), Some(trouble)) => Some(format!("{standing}: {trouble}")),
-                (None, Some(trouble)) => Some(format!("missing key: {trouble}")),
-                (None, None) if self.lacks_references() => Some(lacks_references().message),
-                (Some(Standing::CatchingUp), None) if lacks_voted_blocks => Some(format!(
-                    "catching up: it has voted at height {voted_at}, and waits for a node that \
-                     has the blocks before that"
-                )),
-                (standing, None) => standing.map(Standing::to_string),
-            },
-        };
-        let reason = reason.map(|reason| self.handle.damage().unwrap_or(reason));
+        let hindrance = self.hindrance(&replica);
+        let is_held = hindrance.as_ref().is_some_and(Hindrance::is_held_back);
+        let reason = hindrance.map(|it| self.handle.damage().unwrap_or_else(|| it.to_string()));
         // Before the height, so that it is never an older height that is said to be caught up.
         let caught_up = self.is_caught_up();
         // The store is read second, since it is never behind the ledger.
@@ -55,7 +27,6 @@ impl App {
         let (extent, room) = (store.extent(), store.disk_room());
         let (archive, local_bodies) = (self.handle.archive.as_ref(), extent.earliest_body(height));
         let health = archive.map(|archive| archive.health(store));
-        let is_held = reason.as_ref().is_some_and(|it| it.starts_with("held back"));
         let may_be_resumed = is_held || (replica.stalled && replica.record_lost);
         let lead = archive.filter(|_| may_be_resumed).and_then(|it| it.lead_over(extent.headers));
         Status {

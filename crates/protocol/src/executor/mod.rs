@@ -35,9 +35,9 @@ pub use interface::{Applied, Committed, Input, Now, Output, Reached, Settings, S
 pub use job::Job;
 use keyturn_chain::{Certificate, Genesis, Height, Verified};
 use keyturn_consensus::NextSeat;
-use keyturn_crypto::ProtocolVersion;
+use keyturn_crypto::{Keyring, ProtocolVersion};
 use keyturn_governance::Reporter;
-use keyturn_ledger::{Batch, Mismatch};
+use keyturn_ledger::{Batch, Mismatch, State};
 use parking_lot::RwLock;
 pub use slice::{Slice, VerifiedSlice};
 use snapshots::BLOCK_WORK;
@@ -51,6 +51,7 @@ const COMMIT_PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Executor {
     settings: Settings,
+    window_blocks: u64,
     chain: Chain,
     applied_state: AppliedState,
     executions: Executions,
@@ -83,6 +84,7 @@ impl Executor {
         let mut applied_state = AppliedState::new(genesis, settings.snapshot_work, log.clone());
         applied_state.load(&chain);
         Ok(Self {
+            window_blocks: genesis.window_blocks,
             applied_state,
             executions: Executions::new(genesis, settings.workers.get(), log.clone()),
             deferred: None,
@@ -365,7 +367,7 @@ impl Executor {
             self.executions.advance(state, named);
             self.forwarded.advance(max_block_bytes);
             if height == self.chain.height() {
-                self.look_ahead(state.governance(), out);
+                self.look_ahead(state, out);
             }
         }
         self.applied_state
@@ -378,12 +380,12 @@ impl Executor {
     }
 
     /// Reports ready for a coming change and has its candidate answered, or warns that this build cannot run it.
-    fn look_ahead(
-        &mut self,
-        governance: &keyturn_governance::Governance,
-        out: &mut dyn FnMut(Output),
-    ) {
+    fn look_ahead(&mut self, state: &State, out: &mut dyn FnMut(Output)) {
         let Settings { validator, keyring, newest_version, .. } = &self.settings;
+        let (governance, log) = (state.governance(), &self.applied_state.logging.log);
+        // A node that could vote on no payment pledges no key.
+        let can_judge = log.serves(state.height(), self.window_blocks);
+        let keyring = if can_judge { keyring } else { &Keyring::default() };
         let unknown = governance.proposed_version().filter(|(version, _)| version > newest_version);
         if let Some((version, height)) = unknown.filter(|_| unknown != self.warned) {
             tracing::warn!(

@@ -55,7 +55,7 @@ impl Replica {
         if !summons.is_able {
             tracing::warn!(
                 "this node declines the next committee, since it lacks a key or the protocol \
-                 version of it, or cannot write its home"
+                 version of it, cannot write its home, or lacks the log of references"
             );
         }
         self.answers.last = Some(notice);

@@ -14,6 +14,7 @@ use keyturn_store::SigningRecord;
 use super::Server;
 use crate::TokenSettings;
 use crate::fingerprints::Fingerprints;
+use crate::token::is_known_to_open;
 
 const SCAN_EVERY: Duration = Duration::from_millis(200);
 /// A vote may have to wait for one of the token's searches.
@@ -110,7 +111,10 @@ fn check_other_files(dir: &Path, has_token: bool) -> Result<()> {
     if has_token {
         let settings = TokenSettings::path(dir);
         ensure!(settings.exists(), "{} is gone", settings.display());
-        passphrase_from_environment(&settings)?;
+        ensure!(
+            is_known_to_open(passphrase_from_environment(&settings)?.as_ref()),
+            "the PIN's file has changed since the login; if it is right, restart the signer"
+        );
     }
     Fingerprints::of(dir, &[])?.check(dir)
 }

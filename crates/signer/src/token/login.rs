@@ -15,6 +15,8 @@ use cryptoki::object::{Attribute, ObjectClass, ObjectHandle};
 use cryptoki::session::{Session, SessionState, UserType};
 use cryptoki::types::AuthPin;
 use keyturn_files::PASSPHRASE_FILE_VARIABLE;
+use parking_lot::Mutex;
+use zeroize::Zeroizing;
 
 use super::TokenSettings;
 
@@ -30,12 +32,22 @@ pub fn has_used_a_token() -> bool {
     HAS_LOADED_A_LIBRARY.load(Relaxed)
 }
 
+/// The PIN with which this process has last logged in.
+static TAKEN_PIN: Mutex<Option<Zeroizing<String>>> = Mutex::new(None);
+
+/// Only a try could tell of any other PIN, and a token has few of those.
+pub fn is_known_to_open(pin: Option<&Zeroizing<String>>) -> bool {
+    TAKEN_PIN.lock().as_ref() == pin
+}
+
 pub struct Login {
     library: Pkcs11,
     settings: TokenSettings,
     /// Written when the token refuses the PIN. No PIN is tried while it exists, since a service
     /// that is restarted again and again would use up every try.
     refusal_note: Option<PathBuf>,
+    /// It is not tried again even once that note is gone: a service's copy of a PIN never changes.
+    refused_pin: Option<Zeroizing<String>>,
     session: Option<Session>,
     /// Private objects by label. A handle may name another object in the next session.
     handles: HashMap<String, ObjectHandle>,
@@ -51,8 +63,15 @@ impl Login {
         let library =
             Pkcs11::new(module).with_context(|| format!("cannot load {}", module.display()))?;
         let (settings, handles) = (settings.clone(), HashMap::new());
-        let mut login =
-            Self { library, settings, refusal_note, session: None, handles, failing_since: None };
+        let mut login = Self {
+            library,
+            settings,
+            refusal_note,
+            refused_pin: None,
+            session: None,
+            handles,
+            failing_since: None,
+        };
         login.session()?;
         Ok(login)
     }
@@ -133,7 +152,7 @@ impl Login {
         self.forget_handles();
     }
 
-    fn log_in(&self) -> Result<Session> {
+    fn log_in(&mut self) -> Result<Session> {
         let (library, TokenSettings { module, label, .. }) = (&self.library, &self.settings);
         let _turn = take_turn(module);
         if let Some(note) = self.refusal_note.as_ref().filter(|note| note.exists()) {
@@ -142,6 +161,10 @@ impl Login {
         let pin = keyturn_files::passphrase_from_environment(module)?;
         let pin =
             pin.with_context(|| format!("give the token's PIN in {PASSPHRASE_FILE_VARIABLE}"))?;
+        ensure!(
+            self.refused_pin.as_ref() != Some(&pin),
+            "the PIN is still the one that the token has refused; correct it, and start the signer again"
+        );
         match library.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
             Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
             result => result?,
@@ -166,9 +189,17 @@ impl Login {
         );
         let session = library.open_rw_session(slot)?;
         match session.login(UserType::User, Some(&AuthPin::new(pin.as_str().into()))) {
-            Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(session),
+            Ok(()) => {
+                *TAKEN_PIN.lock() = Some(pin);
+                Ok(session)
+            }
+            Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => {
+                TAKEN_PIN.lock().get_or_insert(pin);
+                Ok(session)
+            }
             Err(Error::Pkcs11(RvError::PinIncorrect, _)) => {
                 let Some(note) = &self.refusal_note else { bail!("the token refuses the PIN") };
+                self.refused_pin = Some(pin);
                 let name = note.display();
                 fs::write(note, "")
                     .with_context(|| format!("the token refuses the PIN: {name}"))?;

@@ -25,7 +25,7 @@ use keyturn_files::KeyFile;
 use parking_lot::Mutex;
 
 use self::login::Login;
-pub use self::login::has_used_a_token;
+pub use self::login::{has_used_a_token, is_known_to_open};
 pub use self::settings::{Ownership, TokenSettings, has_known_owner};
 use crate::store::probe;
 use crate::{Erased, KeyStore};

@@ -95,6 +95,8 @@ fn obstacle(view: &GovernanceView, suite: Suite, member: &ValidatorSummary) -> O
     match suite.schemes().iter().find(|&&scheme| !has(scheme)) {
         Some(scheme) => Some(format!("no {scheme} key is registered")),
         None if !member.voting => Some("its node is not voting".to_owned()),
-        None => member.unusable_key.then(|| "its node cannot use a registered key".to_owned()),
+        None => member
+            .unusable_key
+            .then(|| "its node cannot use a registered key, or write its home".to_owned()),
     }
 }

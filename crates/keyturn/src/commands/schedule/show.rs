@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Write};
 
-use keyturn_api::{ErrorCode, ScheduleReport, StateQuery, Supply, paths};
+use keyturn_api::{StateQuery, Supply, paths};
 use keyturn_chain::control::view::{
     CandidateView, ClassicalEffect, GovernanceView, NotReady, ParametersView, PendingView,
     ProposalView, QuotasView,
@@ -15,15 +15,15 @@ use serde_json::Value;
 
 use crate::exposure::{self, Exposure};
 use crate::failure::{Result, failure};
-use crate::operator::obstacles;
-use crate::operator::proposals;
+use crate::operator::{last_schedule, obstacles, proposals};
 use crate::output::Report;
 
 pub async fn report(node: &Node) -> Result<Report> {
     // Like the schedule, the supply is as of the node's height, so that both are there in a halt.
     let query = StateQuery { stale: Some(true) };
     let supply = node.get::<Supply>(paths::SUPPLY, &query);
-    let (mut report, genesis, supply) = tokio::try_join!(schedule(node), node.genesis(), supply)?;
+    let (mut report, genesis, supply) =
+        tokio::try_join!(last_schedule(node), node.genesis(), supply)?;
     proposals::correct(&mut report.governance);
     let view = &report.governance;
     let blocks = view.parameters.as_ref().map_or(genesis.first_block_settings(), |set| set.blocks);
@@ -39,17 +39,6 @@ pub async fn report(node: &Node) -> Result<Report> {
     }
     fields["classical"] = serde_json::to_value(classical)?;
     Ok(Report::new(&fields, text))
-}
-
-/// A validator that has started in a halt gives its schedule only to those who accept an old one.
-async fn schedule(node: &Node) -> Result<ScheduleReport, keyturn_client::Error> {
-    match node.schedule().await {
-        Err(error) if error.api_code() == Some(ErrorCode::CatchingUp) => {
-            let own = node.get(paths::SCHEDULE, &StateQuery { stale: Some(true) }).await;
-            own.map_err(|_| error)
-        }
-        answer => answer,
-    }
 }
 
 fn has_line_break(value: &Value) -> bool {
