@@ -403,6 +403,16 @@ fn a_guard_whose_backup_is_written_over_it_in_place_is_held_back_in_a_stall() {
 }
 
 #[test]
+fn a_guard_that_is_put_back_in_place_without_its_mark_is_held_back_in_a_stall() {
+    let (dir, mut guard) = guard_up_to(OPEN.back(1));
+    let backup = copy_of(&dir);
+    prepare(&mut guard, OPEN);
+    copy_files(&backup, &dir);
+    std::fs::remove_file(dir.path().join("signing.mark")).unwrap();
+    assert_eq!(Node::served_by(&restarted((dir, guard)).1).in_a_stall(), Standing::HeldBack);
+}
+
+#[test]
 fn a_vote_at_the_first_block_does_not_make_the_copy_of_an_unused_guard_intact() {
     let backup = copy_of(&guard_up_to(Height::GENESIS).0);
     let mut guard = Guard::open(backup.path()).unwrap();

@@ -236,7 +236,7 @@ impl SigningRecord {
         let scan = preamble.map(|preamble| Scan::of(preamble.framing(), &bytes));
         let Scan { mut recovered, whole, last, id_notes } = scan.unwrap_or_default();
         let marked = preamble.map(|it| Mark::new(data, it.owner).read()).transpose()?;
-        let marked = marked.unwrap_or_default();
+        let (has_mark, marked) = marked.flatten().map(|it| (true, it)).unwrap_or_default();
         let Some(preamble) = preamble.filter(|_| whole && last >= marked.synced) else {
             recovered.lost = true;
             return Ok((Found { recovered, label: None, is_copy: false }, Some(bytes)));
@@ -252,7 +252,12 @@ impl SigningRecord {
         let rest = frame.map(|(_, payload)| &place[Head::BYTES + payload.len()..]);
         let ids = rest.and_then(|rest| borsh::from_slice(preamble.framing().split(rest)?.1).ok());
         recovered.ids = ids.map(|ids| id_notes.apply_to(ids));
-        Ok((Found { recovered, label, is_copy: is_copy || marked.is_copy }, None))
+        // Every release that writes a label writes a mark too.
+        let is_put_back = marked.is_copy || (label.is_some() && !has_mark);
+        if is_put_back && !is_copy {
+            tracing::warn!("{} is missing or a copy", Mark::path(data).display());
+        }
+        Ok((Found { recovered, label, is_copy: is_copy || is_put_back }, None))
     }
 
     fn empty(file: File, framing: Framing) -> Self {
@@ -307,7 +312,8 @@ impl SigningRecord {
         }
         record.file = OpenOptions::new().write(true).open(&path)?.into();
         record.mark = Some(Mark::new(data, preamble.owner));
-        record.mark_synced().map(|()| record)
+        record.mark_synced()?;
+        record.mark.iter().try_for_each(Mark::sync).map(|()| record)
     }
 
     fn mark_synced(&self) -> io::Result<()> {

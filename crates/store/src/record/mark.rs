@@ -1,8 +1,8 @@
 //! The mark beside a signing record, which names the last frame that was synced.
 //!
 //! Every write of the record gets a new mark in a new file, and the mark names that file. A backup that is
-//! written over both files in place so leaves a mark that names an earlier file. A mark is never synced. A
-//! power cut can leave an earlier one in its own file, or an empty one, and neither counts against the record.
+//! written over both files in place so leaves a mark that names an earlier file. Only a record's first mark is
+//! synced. So a power cut can leave an earlier one in its own file, or an empty one, but it cannot leave none.
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -35,28 +35,38 @@ fn preamble() -> Preamble {
 
 impl Mark {
     pub fn new(data: &Path, owner: Hash) -> Self {
-        Self { path: data.join("signing.mark"), owner }
+        Self { path: Self::path(data), owner }
     }
 
-    /// One that is missing, damaged or another record's shows nothing.
-    pub fn read(&self) -> io::Result<Marked> {
-        let bytes = durable::if_present(fs_err::read(&self.path))?.unwrap_or_default();
+    pub fn path(data: &Path) -> PathBuf {
+        data.join("signing.mark")
+    }
+
+    /// `None` if there is no mark. One that is damaged shows nothing.
+    pub fn read(&self) -> io::Result<Option<Marked>> {
+        let Some(bytes) = durable::if_present(fs_err::read(&self.path))? else { return Ok(None) };
         if !preamble().starts(&self.path, &bytes)? {
-            return Ok(Marked::default());
+            return Ok(Some(Marked::default()));
         }
         let mut rest = &bytes[Preamble::BYTES..];
         let mut next = || {
             let (_, payload) = preamble().framing().split(rest)?;
             rest = &rest[Head::BYTES + payload.len()..];
-            payload.strip_prefix(&self.owner.0)
+            Some(payload)
         };
-        let synced = next().and_then(|it| borsh::from_slice(it).ok()).unwrap_or_default();
-        // Releases up to 0.4.0 write only the first frame.
-        let is_copy = match next().and_then(|it| borsh::from_slice(it).ok()) {
-            Some(made_as) => FileId::is_another(made_as, &self.path)?,
-            None => false,
+        let Some(Ok((owner, synced))) = next().map(borsh::from_slice::<(Hash, u64)>) else {
+            return Ok(Some(Marked::default()));
         };
-        Ok(Marked { synced, is_copy })
+        // Releases up to 0.4.0 write only the first frame, and leave the second as they find it.
+        let is_copy = match next().map(borsh::from_slice::<(Hash, Option<FileId>)>) {
+            Some(Ok((of, made_as))) if of == owner => FileId::is_another(made_as, &self.path)?,
+            _ => false,
+        };
+        Ok(Some(Marked { synced: if owner == self.owner { synced } else { 0 }, is_copy }))
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        File::open(&self.path)?.sync_data().and_then(|()| durable::sync_name(&self.path))
     }
 
     pub fn write(&self, synced: u64) -> io::Result<()> {

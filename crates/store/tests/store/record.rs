@@ -265,6 +265,22 @@ fn a_backup_that_is_written_over_the_files_in_place_is_lost_after_a_single_vote(
 }
 
 #[test]
+fn a_backup_that_is_written_in_place_is_lost_with_no_mark_or_that_of_an_earlier_start() {
+    for has_mark in [false, true] {
+        let data = with_a_vote();
+        let mark = data.path().join("signing.mark");
+        let earlier = fs::read(&mark).unwrap();
+        let (mut record, _) = SigningRecord::open(data.path(), KEEPER).unwrap();
+        let backup = bytes(&data);
+        record.append_and_sync(&[vote(2, 64)]).unwrap();
+        fs::write(SigningRecord::path(data.path()), backup).unwrap();
+        if has_mark { fs::write(mark, earlier) } else { fs::remove_file(mark) }.unwrap();
+        let (_, restored) = SigningRecord::open(data.path(), KEEPER).unwrap();
+        assert!(restored.lost && !restored.ids.unwrap().has_earlier(), "{has_mark}");
+    }
+}
+
+#[test]
 fn no_mark_that_a_power_cut_can_leave_counts_against_the_record() {
     let (data, mut record) = fresh();
     let [mark, earlier] = ["signing.mark", "earlier"].map(|name| data.path().join(name));
