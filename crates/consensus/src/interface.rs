@@ -84,6 +84,8 @@ pub enum Input {
     GiveUp,
     /// A peer's answer to [`Core::inquiry`](crate::Core::inquiry).
     Answer(VerifiedAnswer),
+    /// The node's archive ends with this block.
+    Archived(Height),
     /// No block has committed for a while.
     Stalled,
     /// The chain seems to have moved on without this node, so it has not stalled after all.

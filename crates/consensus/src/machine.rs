@@ -66,6 +66,7 @@ impl Core {
                 self.find_keys(None, &mut actions);
             }
             (Input::LaterCommittee(first), _) => self.restart.on_later_committee(first),
+            (Input::Archived(last), _) => self.restart.on_archived(last),
             (Input::StrangeKeys(keys), _) => self.restart.on_strange_keys(keys),
             (Input::Stop, _) => self.stopping = true,
             (Input::Signed(vote), _) => self.own.on_signed(vote),

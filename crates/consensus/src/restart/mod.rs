@@ -134,6 +134,8 @@ pub struct Restart {
     found: Findings,
     regime: Regime,
     first_height: Option<Height>,
+    /// The last block of its archive, which no rollback of its own disk takes back.
+    archived: Height,
 }
 
 impl Restart {
@@ -150,6 +152,7 @@ impl Restart {
             },
             regime: Regime::Vacant(Vacancy::new(start)),
             first_height: None,
+            archived: Height::GENESIS,
         }
     }
 
@@ -214,6 +217,10 @@ impl Restart {
 
     pub fn on_later_committee(&mut self, first: Height) {
         self.found.survey.on_later_committee(first);
+    }
+
+    pub fn on_archived(&mut self, last: Height) {
+        self.archived = last;
     }
 
     pub fn on_stalled(&mut self, scene: &mut Scene<'_>) {
@@ -284,6 +291,14 @@ impl Restart {
 
     /// Draws the conclusions from the answers so far.
     pub fn conclude(&mut self, scene: &mut Scene<'_>) {
+        // Rule R5. A block after the open one shows that a quorum had stored the open one. If a quorum
+        // now stands before that, disks have been rolled back, and perhaps this one.
+        if self.archived > scene.open.height
+            && self.warrant(scene.open.height).is_none()
+            && self.found.survey.has_stalled(scene.open, scene.own)
+        {
+            self.regime.doubt(&mut self.found, scene);
+        }
         match &mut self.regime {
             Regime::Vacant(vacancy) => vacancy.conclude(&mut self.found, scene),
             Regime::Named(tenancy) => tenancy.conclude(&mut self.found, scene),

@@ -15,6 +15,7 @@ use keyturn_crypto::{Hash, ProtocolVersion};
 use keyturn_files::files;
 use keyturn_history::{Assignment, Disk, Job, Outcome, Reconciler, Settings, Span, Verdict};
 use keyturn_mesh::descriptors::Descriptors;
+use keyturn_protocol::Input;
 use keyturn_storage::ChainReader;
 use keyturn_store::ChainStore;
 use rangemap::RangeSet;
@@ -22,6 +23,7 @@ use rangemap::RangeSet;
 use super::ArchiveState;
 use super::lacks::LackFile;
 use super::roots::RootFile;
+use crate::runtime::Command;
 use crate::{Config, Handle, Home};
 
 /// The node's [`Mark`]. It is in the home, so that a wiped node still knows its archive.
@@ -124,6 +126,10 @@ impl Shell {
         // Before the status can show a gap, and before the root, which alone would call the epoch whole.
         lack.map_or(Ok(()), |(span, lack)| self.lacks.save(span, lack))?;
         let stock = reconciler.stock();
+        if job == Job::Survey {
+            let last = reconciler.survey().map(|survey| survey.end);
+            node.inbox.push(Command::Input(Input::Archived(last)));
+        }
         drop(reconciler);
 
         if let Some(cause) = failure.filter(|cause| earlier_failure.as_ref() != Some(cause)) {

@@ -19,7 +19,7 @@ mod workers;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 pub(crate) use disk::{DiskTrouble, DiskWatch};
@@ -28,7 +28,7 @@ use keyturn_chain::{Genesis, ValidatorId};
 use keyturn_crypto::Keyring;
 use keyturn_mesh::{Credentials, Mesh, RECENT_COMMITTEES, descriptors};
 use keyturn_protocol::executor::{Executor, Settings as ExecutorSettings};
-use keyturn_protocol::{Replica, Settings};
+use keyturn_protocol::{Input, Replica, Settings};
 use keyturn_signer::Credential;
 use keyturn_storage::{ChainReader, ChainWriter, Guard, Proofs};
 use keyturn_store::{ChainStore, DiskProbe, Keeper, SigningRecord};
@@ -107,7 +107,10 @@ fn start_and_run(home: &Home) -> Result<()> {
     let (nonce, guarding) = (rand::random(), watch.guarding());
     let settings = Settings { validator, keyring: keyring.clone(), nonce, guarding };
     let guard = Guard::new(&recovered);
-    let replica = Replica::new(&genesis, settings, recovered).after(watch.waited());
+    let mut replica = Replica::new(&genesis, settings, recovered).after(watch.waited());
+    if config.archive.is_some() {
+        replica.handle(Duration::ZERO, Input::ArchiveUnread);
+    }
 
     let (counters, origin) = (Arc::<Counters>::default(), Instant::now());
     let credentials = credentials(&genesis, validator, keyring, &store)?;

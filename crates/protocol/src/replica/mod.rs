@@ -72,8 +72,8 @@ use self::suspects::Suspects;
 use self::ticks::Ticks;
 use self::time_lag::TimeLag;
 use self::tuning::{
-    BACKLOG_BLOCK_TIMES, BACKLOG_MEMORY_BLOCKS, FAR_BEHIND_BLOCKS, NEAR_BLOCKS, relay_silence,
-    stall_after, swamped_after,
+    ARCHIVE_PATIENCE, BACKLOG_BLOCK_TIMES, BACKLOG_MEMORY_BLOCKS, FAR_BEHIND_BLOCKS, NEAR_BLOCKS,
+    relay_silence, stall_after, swamped_after,
 };
 use crate::broadcast::{Columns, Haste, Item, Phase, Sources, Subscribers};
 use crate::effects::{EVERYONE, Effects, to};
@@ -229,6 +229,7 @@ pub struct Replica {
     was_voting: bool,
     answers: handover::Answers,
     waited: Waited,
+    awaits_archive_until: Duration,
 }
 
 impl Replica {
@@ -292,6 +293,7 @@ impl Replica {
             was_voting: false,
             answers: handover::Answers::default(),
             waited: Waited::default(),
+            awaits_archive_until: Duration::ZERO,
         }
     }
 
@@ -328,6 +330,11 @@ impl Replica {
             Input::Withdraw(names) => self.cx.own_lane.withdraw(names),
             Input::Keys(keyring) => self.step(CoreInput::Keys(Arc::new(keyring))),
             Input::StrangeKeys(keys) => self.step(CoreInput::StrangeKeys(keys)),
+            Input::ArchiveUnread => self.awaits_archive_until = now + ARCHIVE_PATIENCE,
+            Input::Archived(last) => {
+                self.awaits_archive_until = Duration::ZERO;
+                last.into_iter().for_each(|last| self.step(CoreInput::Archived(last)));
+            }
             Input::Resume => self.step(CoreInput::Resume),
             Input::Goodbye => self.step(CoreInput::Stop),
         }
@@ -440,7 +447,10 @@ impl Replica {
         let stalls_at =
             self.cx.peers.opened + stall_after(self.cx.pacemaker.block).saturating_sub(waited);
         let stalled = self.cx.fx.reached(stalls_at);
-        if stalled {
+        // A stall lets an intact record sign, and only holds a lost one back.
+        if stalled
+            && (self.cx.core.is_record_lost() || self.cx.fx.reached(self.awaits_archive_until))
+        {
             self.step(if self.is_far_behind() { CoreInput::Moving } else { CoreInput::Stalled });
         }
         stalled

@@ -6,6 +6,9 @@ use std::time::Duration;
 use crate::broadcast::Columns;
 use keyturn_mempool::GUEST_BYTES_A_SECOND;
 
+/// How long a start in a halt waits for a silent archive, which the same power cut may have hit.
+pub const ARCHIVE_PATIENCE: Duration = Duration::from_secs(10);
+
 /// The values that follow from the committee and the links. A simulator sets them, so that a network
 /// of a few validators meets the paths of a large one.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

@@ -47,6 +47,26 @@ fn remove_headers(sandbox: &Sandbox, epochs: impl Iterator<Item = u64>) {
     epochs.for_each(|epoch| fs::remove_file(headers(sandbox, epoch)).unwrap());
 }
 
+/// A node that has gone back with no trace then votes, as it must after a power cut.
+pub fn start_while_the_archive_is_away(sandbox: &Sandbox, net: &Localnet) {
+    fs::rename(sandbox.path("history"), sandbox.path("away")).unwrap();
+    start_until_voting(net);
+    fs::rename(sandbox.path("away"), sandbox.path("history")).unwrap();
+}
+
+#[test]
+fn a_snapshot_from_before_the_archives_end_is_held_back_and_stays_so() {
+    let sandbox = Sandbox::new();
+    let (net, _) = gone_back(&sandbox, || ());
+    fs::remove_dir_all(sandbox.path("net/node0")).unwrap();
+    sandbox.snapshot("old", "net/node0");
+    let last = start_held_back(&net).height;
+    assert!(sandbox.fails("refused", RESUME).contains("later blocks"));
+    net.down().unwrap();
+    fs::rename(sandbox.path("history"), sandbox.path("away")).unwrap();
+    assert_eq!(start_held_back(&net).height, last);
+}
+
 #[test]
 fn resume_is_refused_if_the_newest_headers_are_rotten_or_cannot_be_read() {
     let sandbox = Sandbox::new();
@@ -103,7 +123,7 @@ fn assert_loses_nothing(
     paths.iter().for_each(|path| fault(path));
     fs::remove_dir_all(sandbox.path("net/node0")).unwrap();
     sandbox.snapshot("old", "net/node0");
-    net.start(&[0]).unwrap();
+    start_while_the_archive_is_away(sandbox, net);
     let beyond = Height(before["blocks"].as_u64().unwrap() + 30);
     await_status(&net.node(0).unwrap(), "it has uploaded", |now| now.archived > Some(beyond));
     net.down().unwrap();

@@ -39,10 +39,9 @@ fn a_node_that_is_behind_its_archive_is_not_resumed_and_never_writes_over_that_h
     assert!(sandbox.fails("refused", "resume --home net/node0").contains("keyturn restore"));
     net.down().unwrap();
 
-    // A rollback with no trace asks nobody.
     fs::remove_dir_all(sandbox.path("net/node0")).unwrap();
     sandbox.snapshot("old", "net/node0");
-    net.start(&[0]).unwrap();
+    super::behind::start_while_the_archive_is_away(&sandbox, &net);
     let beyond = Height(before["blocks"].as_u64().unwrap() + 30);
     await_status(&node, "its other history is longer", |now| now.height > beyond);
     let second = await_status(&node, "it has uploaded, and names the fork", |now| {
