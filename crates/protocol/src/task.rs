@@ -55,6 +55,8 @@ pub enum Task {
     /// lifts the limit.
     FetchUpTo(Option<Height>),
     FetchFor(Purpose),
+    /// Store these votes of peers in place of the last such, for this node's next start.
+    KeepVotes(Vec<keyturn_chain::Vote>),
 }
 
 impl Task {
@@ -142,6 +144,8 @@ pub enum Done {
     Decided(keyturn_chain::Checkpoint),
     /// This process took no part in the tip's block, whose certificate has this vote of its validator.
     CertifiedVote(keyturn_chain::Vote),
+    /// Those of the last [`Task::KeepVotes`] before this start.
+    KeptVotes(Vec<keyturn_chain::Vote>),
     /// Sync has stored the header of the open height with this certificate, and has no body for it.
     Certified(Arc<Verified<Certificate>>),
     /// A control message that the node signed by itself, for its lane.

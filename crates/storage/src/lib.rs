@@ -268,6 +268,12 @@ pub trait ChainWriter: ChainReader {
     /// Durably keeps evidence under `name`, where a wipe does not reach, and says where that is.
     fn keep_evidence(&mut self, name: &str, bytes: &[u8]) -> io::Result<String>;
 
+    /// Durably replaces the [`Self::peer_votes`].
+    fn keep_peer_votes(&mut self, votes: Vec<keyturn_chain::Vote>) -> io::Result<()>;
+
+    /// The votes that the node keeps to show to their signers. None if they cannot be read.
+    fn peer_votes(&self) -> Vec<keyturn_chain::Vote>;
+
     /// Makes all writes so far durable.
     fn sync(&mut self) -> io::Result<()>;
 

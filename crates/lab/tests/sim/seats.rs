@@ -416,10 +416,9 @@ fn a_left_machine_does_not_take_a_seat_that_is_still_vacant_long_after_the_raise
 }
 
 #[test]
-#[should_panic(expected = "the left machine votes")]
-fn known_limit_a_left_machine_does_not_take_a_vacant_seat_after_its_peers_have_restarted() {
+fn a_left_machine_does_not_take_a_vacant_seat_after_its_peers_have_restarted() {
     start_a_left_machine_at_a_vacant_seat(|network| {
-        network.kill(0..3);
+        network.cut_power(0..3);
         network.start(0..2);
     });
 }

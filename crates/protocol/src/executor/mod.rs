@@ -255,6 +255,7 @@ impl Executor {
             Task::PeerAt(peer, height) => self.fetcher.peer_at(peer, height),
             Task::PeerGone(peer) => self.fetcher.peer_gone(peer),
             Task::FetchUpTo(last) => self.fetcher.last_to_fetch = last,
+            Task::KeepVotes(votes) => self.chain.storage.keep_peer_votes(votes)?,
             Task::FetchFor(purpose) => self.fetcher.purpose = purpose,
         }
         Ok(())
@@ -331,6 +332,9 @@ impl Executor {
         let is_starting = self.announced.is_none() && self.applied_state.is_reading_disk();
         if self.applied_state.height() <= self.announced || is_starting {
             return Ok(());
+        }
+        if self.announced.is_none() {
+            out(Output::Done(Done::KeptVotes(self.chain.storage.peer_votes())));
         }
         self.announced = self.applied_state.height();
         let mut rekeyed = BTreeSet::new();

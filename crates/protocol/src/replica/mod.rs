@@ -595,6 +595,7 @@ impl Replica {
         self.announce(To::One(peer));
         let Peer::Validator(id) = peer else { return };
         self.cx.health.forget_pace(id);
+        self.last_votes.expect_another(id, self.open_height().next());
         self.cx.fx.send(To::One(peer), Consensus::Feed(Feed::Start));
         self.cx.clocks.greet(id);
         if !self.cx.core.is_settled() {
@@ -621,6 +622,7 @@ impl Replica {
             (Done::LaterCommittee(first), _) => self.step(CoreInput::LaterCommittee(first)),
             (Done::Decided(block), _) => self.step(CoreInput::Decided(block)),
             (Done::CertifiedVote(vote), _) => self.step(CoreInput::CertifiedVote(vote)),
+            (Done::KeptVotes(votes), _) => votes.iter().for_each(|it| self.last_votes.note(it)),
             (Done::Carry(bundle), _) => {
                 Claims::pass_on(&bundle, cx);
                 cx.own_lane.carry(bundle, cx.limits);

@@ -17,7 +17,7 @@ use super::tuning::{
 };
 use super::{Context, Replica};
 use crate::broadcast::Neighbour;
-use crate::{Peer, Record, Tip, To};
+use crate::{Peer, Record, Task, Tip, To};
 
 impl Replica {
     /// Opens the height after `tip`.
@@ -53,7 +53,9 @@ impl Replica {
             self.suspects.convict().for_each(|lane| cx.convict(lane));
         }
         cx.health.advance(open, committee);
-        self.last_votes.advance(committee);
+        if let Some(votes) = self.last_votes.advance(&tip) {
+            cx.fx.task(Task::KeepVotes(votes));
+        }
         cx.recent_votes.advance(open, committee.first_height);
         if blocks > 1 || !cx.core.is_voting() || cx.sources.is_behind() {
             cx.health.excuse_lanes();

@@ -87,6 +87,14 @@ impl ChainWriter for MemoryChain {
         "in memory".to_owned()
     }
 
+    fn keep_peer_votes(&mut self, votes: Vec<keyturn_chain::Vote>) -> io::Result<()> {
+        self.writable().map(|mut disk| disk.peer_votes = votes)
+    }
+
+    fn peer_votes(&self) -> Vec<keyturn_chain::Vote> {
+        self.0.lock().peer_votes.clone()
+    }
+
     fn advance_anchor(&mut self, anchor: &TrustAnchor) -> io::Result<()> {
         let mut disk = self.writable()?;
         if disk.anchor.as_ref().is_none_or(|old| anchor.advances(old)) {

@@ -25,7 +25,8 @@ use crate::references::{References, TableSizes};
 use crate::{SigningRecord, durable};
 
 /// A start works these out again.
-const DERIVED: [&str; 8] = [
+const DERIVED: [&str; 9] = [
+    super::peer_votes::FILE,
     DOWNLOAD.0,
     GUIDES.0,
     INDEX.0,

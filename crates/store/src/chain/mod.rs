@@ -8,6 +8,7 @@ mod gap;
 mod giving_up;
 mod handovers;
 mod headers;
+mod peer_votes;
 mod promises;
 mod releases;
 mod retention;
@@ -462,6 +463,14 @@ impl ChainWriter for ChainStore {
 
     fn advance_anchor(&mut self, anchor: &TrustAnchor) -> io::Result<()> {
         self.0.anchor.advance(anchor).map_err(io::Error::other)
+    }
+
+    fn keep_peer_votes(&mut self, votes: Vec<keyturn_chain::Vote>) -> io::Result<()> {
+        peer_votes::file(&self.0.data, self.0.network).write(&votes)
+    }
+
+    fn peer_votes(&self) -> Vec<keyturn_chain::Vote> {
+        peer_votes::read(&self.0.data, self.0.network)
     }
 
     fn keep_evidence(&mut self, name: &str, bytes: &[u8]) -> io::Result<String> {
