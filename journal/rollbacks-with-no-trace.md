@@ -6,9 +6,9 @@ Each case has the same form. Two runs give a set of processes the same files and
 
 In the first run all machines lose power at height h, and a quorum returns. In the second the volumes are snapshotted at h, the chain goes on, and that quorum is rolled back. Bytes, inodes and birth times are the same, and those who know better are down.
 
-Only state outside the snapshot can tell. A signer on another machine is such state: the node's record and the guard check each other. A counter on a second volume would be rolled back with a virtual machine, and one in a token would cost a write to the token for every vote. Both would be options that are off by default, so neither was built.
+Only state outside the snapshot can tell. A signer on another machine is such state: the node's record and the guard check each other. A counter on a second volume would be rolled back with a virtual machine, and one in a token would cost a write to the token for every vote. Neither can be a default: a node cannot know which path lies outside its snapshots, and a guessed one that a container loses at each start would either prove nothing or halt the chain after a power cut. So neither was built.
 
-A node's archive is outside the snapshot too, and `resume` looks at it. A start with no operator does not. The archive's end is that of any history in it, and it may be out of reach after the same power cut. Waiting for it would let a store halt the chain, and not waiting would make the check a race. It could narrow this case, and was not built.
+A node's archive is outside the snapshot too, so [a start in a halt looks at it](bugs/start-ignored-the-archive.md). That misses a rollback within the epoch that is not uploaded yet, and one while the archive is out of reach. A later anchor, checkpoint or verified header already kept a node from voting.
 
 Test: `known_limit_a_quorum_that_is_rolled_back_with_no_trace_does_not_fork`.
 
@@ -19,12 +19,9 @@ A `resume` cannot reach a machine that is off, and cannot tell it from one that 
 
 Test: `known_limit_machines_that_were_left_in_a_halt_with_their_records_do_not_fork`.
 
-## A left machine at a vacant seat, once nobody remembers its successor
+## A left machine at a vacant seat, beside peers that never heard its successor
 
-In the first run a validator is down from height h on, and returns in a halt at a later height, after its peers have restarted. In the second it had run on another machine for a part of that time. No block names a process before the seat's first claim.
-Old certificates differ, but nodes neither fetch nor keep them all, and the successor's votes need be in none. Searching those at hand would narrow this further, and could not close it. The first claim on version 5 does.
-
-Test: `known_limit_a_left_machine_does_not_take_a_vacant_seat_after_its_peers_have_restarted`.
+No block names a process before the seat's first claim, so [peers store a vote of each](bugs/peers-forgot-a-successor.md). If all that have such a vote are down, the others and the left machine have just what a power cut before the move would have left.
 
 ## Copies that the file system hides
 

@@ -2,7 +2,6 @@
 
 | Found by | How it shows | Cause | A fix to try |
 |---|---|---|---|
-| A second reader | A backup with no `signing.mark`, put back by `rsync --inplace --delete`, votes and replaces a block | A missing mark is no evidence, since a power cut can lose one | Sync a mark at each start, and count a record of this release as lost without one |
 | A tester of the fixes | A gateway's dated index has a hole if the only full node refuses its password at the first start. A retry then pays twice | `is_gone` takes `pruned` beside a lasting error for all nodes' word | Skip blocks only if each node has said `pruned` |
 | The same | After a run that timed out, `pay` pays an edited first row again, despite `--results` | `first_height_in` leaves out rows in doubt | Compare the references of all rows |
 | The same | A follower whose only linked validators are not in its `peers` is ready, and fails every read. This came with [the fix of stale reads](wrong-peers-confirmed-reads.md), which we kept, since a wrong answer is worse | Readiness counts any linked voter | Call such a follower stranded |
