@@ -124,7 +124,7 @@ groups:
           description: A small admission window means that the network is saturated. A full one at its usual size means that this node gets too much of the traffic.
           runbook: docs/runbook.md#keyturnbusy
       - alert: KeyturnReadErrors
-        expr: increase(keyturn_http_responses_total{status="500"}[10m]) > 0
+        expr: increase(keyturn_http_responses_total{status="500"}[10m]) > 0 or increase(keyturn_disk_damage_total[10m]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} failed to read its chain"

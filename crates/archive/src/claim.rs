@@ -39,6 +39,9 @@ impl Mark {
 }
 
 fn is_own(name: &str) -> bool {
+    // A directory has an object as `NAME#N` while that is written, and after its writer was killed.
+    let is_draft = |(_, number): &(&str, &str)| number.parse::<u64>().is_ok();
+    let name = name.rsplit_once('#').filter(is_draft).map_or(name, |(object, _)| object);
     NAMES.contains(&name) || old_layout::has_name(name)
 }
 
@@ -174,6 +177,18 @@ impl Archive {
             )),
             None => Ok(()),
         }
+    }
+
+    /// Fails unless it is an archive of this network. Its genesis file has no checksum, so the objects
+    /// have the last word.
+    pub(crate) fn require_network(&self) -> io::Result<()> {
+        if if_intact(self.claimed_network())?.flatten() == Some(self.network()) {
+            return Ok(());
+        }
+        if self.bucket().list(MANIFESTS)?.is_empty() && self.old_samples()?.is_empty() {
+            return refuse("it has neither this network's genesis.json nor any headers");
+        }
+        self.require_own_objects()
     }
 
     /// For an archive that has lost its genesis file. Each object names its network.

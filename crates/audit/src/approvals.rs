@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use keyturn_chain::control::view::GovernanceView;
+use keyturn_chain::control::view::{GovernanceView, ProposalView};
 use keyturn_chain::control::{ProposalId, Request, Ruling};
 use keyturn_chain::{Body, Header, Height, ValidatorId, Weight};
 use serde::{Deserialize, Serialize};
@@ -60,6 +60,50 @@ impl Backing {
             pending.terms.approvals.iter().map(move |&validator| Self { proposal, validator })
         })
     }
+
+    /// Those that the block with `body` has erased, as a replacement of a validator's keys does.
+    pub(crate) fn erased(
+        before: &GovernanceView,
+        body: &Body,
+        after: &GovernanceView,
+    ) -> BTreeSet<Self> {
+        let mut earlier = Self::stances(before);
+        earlier.extend(Self::given_in(body));
+        earlier.retain(|it| undecided(after).any(|terms| terms.proposal == it.proposal));
+        &earlier - &Self::stances(after)
+    }
+
+    /// One for each validator that approves a proposal or has asked to cancel it.
+    fn stances(view: &GovernanceView) -> BTreeSet<Self> {
+        let each = undecided(view).flat_map(|terms| {
+            let validators = terms.approvals.iter().chain(&terms.cancellations);
+            validators.map(|&validator| Self { proposal: terms.proposal, validator })
+        });
+        each.collect()
+    }
+}
+
+fn undecided(view: &GovernanceView) -> impl Iterator<Item = &ProposalView> {
+    view.pending.iter().map(|pending| &pending.terms).chain(&view.open)
+}
+
+/// Who approves a proposal and who has asked to cancel it, after the block with `body`.
+fn sides_after(
+    proposal: ProposalId,
+    before: [&[ValidatorId]; 2],
+    body: &Body,
+) -> [BTreeSet<ValidatorId>; 2] {
+    let [mut approvals, mut cancellations] = before.map(|side| BTreeSet::from_iter(side.to_vec()));
+    for (control, _) in body.controls.iter().filter(|(_, ruling)| *ruling == Ruling::Applied) {
+        let (joined, left) = match control.request {
+            Request::Approve(id) if id == proposal => (&mut approvals, &mut cancellations),
+            Request::Cancel(id) if id == proposal => (&mut cancellations, &mut approvals),
+            _ => continue,
+        };
+        left.remove(&control.validator);
+        joined.insert(control.validator);
+    }
+    [approvals, cancellations]
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,8 +115,14 @@ pub struct Approver {
 impl ApprovedChange {
     /// The change that is due with the block after `last`, by the governance `before` that block.
     /// The committee that approved it is still in force there. It lacks its time.
-    pub(crate) fn due_after(last: &Header, before: &GovernanceView) -> Option<Self> {
+    pub(crate) fn due_after(
+        (last, body): (&Header, &Body),
+        before: &GovernanceView,
+    ) -> Option<Self> {
         let terms = &before.pending.as_ref()?.terms;
+        let [approvals, cancellations] =
+            sides_after(terms.proposal, [&terms.approvals, &terms.cancellations], body);
+        let weights = approvals.iter().filter_map(|&it| Some(before.validator(it)?.weight.0));
         let approver = |&validator: &ValidatorId| {
             Some(Approver { validator, operator: before.validator(validator)?.operator.clone() })
         };
@@ -87,10 +137,10 @@ impl ApprovedChange {
             height: terms.activation_height,
             time: 0,
             proposer: terms.proposer,
-            approvers: terms.approvals.iter().filter_map(approver).collect(),
-            approved_weight: terms.approved_weight,
+            approvers: approvals.iter().filter_map(approver).collect(),
+            approved_weight: Weight(weights.sum()),
             total_weight: before.total_weight,
-            cancellers: terms.cancellations.iter().filter_map(canceller).collect(),
+            cancellers: cancellations.iter().filter_map(canceller).collect(),
         })
     }
 
@@ -110,5 +160,34 @@ impl ApprovedChange {
             }
         }
         self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keyturn_chain::control::Author;
+    use keyturn_crypto::{Hash, Scheme, SecretKey, Suite};
+
+    use super::*;
+
+    #[test]
+    fn what_the_last_block_before_a_change_approves_and_cancels_counts() {
+        let proposal = ProposalId([7; 32]);
+        let applied = |validator, request| {
+            let signer = SecretKey::from_seed(Scheme::ED25519, &[1; 32]).into();
+            let (network, suite) = (Hash::default(), Suite::CLASSICAL);
+            (
+                Author { network, validator, sequence: 0, suite, signer }.sign(request),
+                Ruling::Applied,
+            )
+        };
+        let [first, second, third] = [0, 1, 2].map(ValidatorId);
+        let controls = vec![
+            applied(second, Request::Cancel(proposal)),
+            applied(third, Request::Approve(proposal)),
+        ];
+        let body = Body { controls, ..Body::default() };
+        let sides = sides_after(proposal, [&[first, second], &[third]], &body);
+        assert_eq!(sides, [[first, third].into(), [second].into()]);
     }
 }

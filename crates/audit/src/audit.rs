@@ -149,6 +149,7 @@ impl Audit<'_> {
             epochs: sealed.map(|(_, roots)| roots).collect(),
             earlier_epochs: head.earlier_epochs,
             backings: self.replay.as_ref().map(|it| it.backings.clone()).unwrap_or_default(),
+            erased: self.replay.as_ref().map(|it| it.erased.clone()).unwrap_or_default(),
         };
         let replay = self.replay.as_ref();
         let mut report = Report {

@@ -162,9 +162,12 @@ fn export_epoch(
 ) -> io::Result<Exported> {
     let (archive, epochs) = (catalog.archive(), catalog.epochs());
     let end_of = |run: &HeaderRun| RunId::of(epochs, run).last;
-    let run = match if_intact(catalog.run(epoch))? {
-        Some(held) if end_of(&held).height >= epochs.last(epoch).min(node.head()) => held,
-        _ => run_of(node, epoch)?,
+    // The archive's headers may go beyond the node's last block.
+    let (run, node_end) = match if_intact(catalog.run(epoch))? {
+        Some(held) if end_of(&held).height >= epochs.last(epoch).min(node.head()) => {
+            (held, node.head())
+        }
+        _ => (run_of(node, epoch)?, epochs.last(epoch)),
     };
     let (first, last) = (epochs.first_header(epoch).0, end_of(&run));
     // While an epoch is open, each export adds only its new blocks. Once it has ended, all of it goes
@@ -172,11 +175,12 @@ fn export_epoch(
     let has_ended = epochs.is_last(last.height);
     let earlier = if_intact(catalog.blocks(epoch))?.into_iter().flatten().filter(|&it| it != last);
     let blocks = Vec::from_iter([last].into_iter().chain(earlier.filter(|_| !has_ended)));
+    let reach = Checkpoint { height: last.height.min(node_end), ..last };
     let supply = |kind, is_selected: bool| {
         any_of(
             [catalog.supply(kind, last)]
                 .into_iter()
-                .chain(is_selected.then(|| node.supply(kind, last))),
+                .chain(is_selected.then(|| node.supply(kind, reach))),
         )
     };
     let is_whole = |kind, keys| io::Result::Ok(has_ended && catalog.looks_whole(kind, last, keys)?);

@@ -19,6 +19,9 @@ pub enum Problem {
     /// The data is of a format or protocol version that this build does not know.
     #[error("unsupported version")]
     Unsupported,
+    /// The auditor's own machine has failed, so there is no verdict.
+    #[error("the audit cannot go on")]
+    Aborted,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

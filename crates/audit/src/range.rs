@@ -33,6 +33,9 @@ pub struct Seam {
     /// For a change that activates in a later range.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub backings: BTreeSet<Backing>,
+    /// Those of earlier ranges that a replacement of keys has voided.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub erased: BTreeSet<Backing>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,7 +101,7 @@ pub fn join(genesis: &Genesis, mut reports: Vec<Report>, last: Height) -> Result
     whole.seconds = reports.iter().map(|report| report.seconds).fold(0.0, f64::max);
     let mut sealed = Frontier::default();
     let seams = reports.iter().filter_map(|report| report.range.as_ref());
-    let backings = BTreeSet::from_iter(seams.flat_map(|seam| &seam.backings).copied());
+    let backings = seams.fold(BTreeSet::new(), |all, seam| &(&all - &seam.erased) | &seam.backings);
     let joined = reports.into_iter().try_for_each(|report| whole.append(report, &mut sealed));
     let credited = |all: Vec<_>| {
         all.into_iter().map(|it| ApprovedChange::with_backings(it, &backings, Height(1)))

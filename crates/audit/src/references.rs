@@ -11,7 +11,7 @@ use keyturn_storage::{Confirmed, ReferenceLog, Uses};
 use keyturn_store::TableSizes;
 use tempfile::TempDir;
 
-use crate::{Fault, Source};
+use crate::{Fault, Problem, Source};
 
 /// It has no directory until there is an entry.
 #[derive(Default)]
@@ -95,8 +95,9 @@ impl References {
 /// A failure of the audit's own disk says nothing against the history.
 fn scratch_fault(cause: impl std::fmt::Display) -> Fault {
     let place = std::env::temp_dir();
-    Fault::missing(format!(
+    let cause = format!(
         "cannot keep the lasting references in {}, so set TMPDIR to another directory: {cause}",
         place.display()
-    ))
+    );
+    Fault { problem: Problem::Aborted, cause }
 }

@@ -37,6 +37,7 @@ pub(crate) struct Replay {
     pub changes: Vec<ApprovedChange>,
     pub claims: Vec<Claim>,
     pub backings: BTreeSet<Backing>,
+    pub erased: BTreeSet<Backing>,
 }
 
 impl Replay {
@@ -61,6 +62,7 @@ impl Replay {
             changes,
             claims,
             backings,
+            erased: BTreeSet::new(),
         })
     }
 
@@ -141,13 +143,20 @@ impl Replay {
             let due = self.due.take().filter(|_| counts);
             let due = due.map(|it| it.with_backings(&self.backings, self.counts_from));
             self.backings.extend(Backing::given_in(&body));
-            if self.epochs.is_last(header.height) {
-                self.due = ApprovedChange::due_after(header, &self.state.governance().view());
-            }
+            let is_at_edge =
+                self.epochs.is_last(header.height) || self.epochs.is_start(header.height);
+            let before = is_at_edge.then(|| self.state.governance().view());
+            self.due =
+                before.as_ref().and_then(|it| ApprovedChange::due_after((header, &body), it));
             self.references
                 .add(header.height, &execution.logged)
                 .map_err(|fault| fault.at(header.height))?;
             self.state.apply(execution);
+            if let Some(before) = before {
+                let erased = Backing::erased(&before, &body, &self.state.governance().view());
+                self.backings.retain(|it| !erased.contains(it));
+                self.erased.extend(erased);
+            }
             let activated = due.filter(|due| self.has_activated(due));
             self.changes
                 .extend(activated.map(|due| ApprovedChange { time: header.time_ms, ..due }));

@@ -7,9 +7,11 @@ use borsh::BorshDeserialize;
 use keyturn_archive::{Archive, Catalog, Inventory, Kind, Location, Series};
 use keyturn_chain::merkle::Frontier;
 use keyturn_chain::{
-    Body, Certificate, Checkpoint, Genesis, Handover, HeaderRun, Height, LogEntry,
+    Body, Certificate, Checkpoint, Genesis, Handover, HeaderRun, Height, LogEntry, decode,
 };
 use keyturn_crypto::Hash;
+use keyturn_ledger::Manifest;
+use keyturn_storage::LogSegment;
 
 use crate::{Depth, Fault};
 
@@ -122,11 +124,28 @@ impl ArchiveSource {
             if !check(Kind::Bodies, first..end)? {
                 check(Kind::Unsigned, first..end)?;
             }
-            if epoch == 0 {
-                self.catalog.snapshot(Height::GENESIS)?.try_for_each(|part| part.map(drop))?;
+            let snapshots = self.catalog.snapshot_heights();
+            for &height in snapshots.iter().filter(|&&it| epochs.of(it) == epoch) {
+                self.check_snapshot(height, snapshots.iter().copied().rfind(|&it| it < height))?;
             }
         }
         Ok(run)
+    }
+
+    /// Reads a snapshot, and the segments of its log that the one `before` it does not have whole.
+    fn check_snapshot(&self, height: Height, before: Option<Height>) -> io::Result<()> {
+        self.catalog.snapshot(height)?.try_for_each(|part| part.map(drop))?;
+        let log_of = |height| {
+            let manifest: Manifest =
+                decode(&self.catalog.snapshot(height).ok()?.next()?.ok()?).ok()?;
+            Some(manifest.log()?.frontier.clone())
+        };
+        let from = before.and_then(log_of).map_or(0, |log| log.size() / LogSegment::ENTRIES);
+        match log_of(height).map(|log| self.catalog.log(&log, from).map(drop)) {
+            // As with any absent object, only a depth that needs it fails.
+            Some(Err(error)) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Ok(()),
+        }
     }
 
     fn fault(&self, error: io::Error) -> Fault {

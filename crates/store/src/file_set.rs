@@ -92,6 +92,16 @@ impl FileSet {
         Ok(self.look(number, |file| file.place(key))?.flatten())
     }
 
+    /// As [`FrameFile::mend_heads`], for each file that is open.
+    pub fn mend_heads(&self) {
+        let slots = self.slots.lock().clone();
+        for slot in slots {
+            if let Some(Err(error)) = slot.file.lock().as_ref().map(FrameFile::mend_heads) {
+                tracing::warn!(%error, "cannot read a file's heads back");
+            }
+        }
+    }
+
     /// As [`FrameFile::is_torn`].
     pub fn is_torn(&self, number: u64) -> io::Result<bool> {
         Ok(self.look(number, FrameFile::is_torn)? == Some(true))

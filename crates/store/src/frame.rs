@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fs_err::os::unix::fs::FileExt;
@@ -20,6 +21,30 @@ pub(crate) fn damaged(path: &Path, cause: impl std::fmt::Display) -> io::Error {
 pub(crate) fn is_damage(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
     matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
+}
+
+pub(crate) trait ReadStored {
+    /// Fills `bytes`. A read that fails twice counts as damage, which is how a bad sector shows, and any
+    /// rot on a file system with checksums.
+    fn read_stored(&self, bytes: &mut [u8], offset: u64) -> io::Result<()>;
+}
+
+impl ReadStored for fs_err::File {
+    fn read_stored(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+        match self.read_exact_at(bytes, offset).or_else(|_| self.read_exact_at(bytes, offset)) {
+            Err(error) if !is_damage(&error) => {
+                Err(io::Error::new(io::ErrorKind::InvalidData, error))
+            }
+            read => read,
+        }
+    }
+}
+
+/// How many pieces of history or state this process has found damaged on its disk.
+pub static DAMAGE_FOUND: AtomicU64 = AtomicU64::new(0);
+
+pub(crate) fn count_damage() {
+    DAMAGE_FOUND.fetch_add(1, Ordering::Relaxed);
 }
 
 fn with_checksum(mut bytes: Vec<u8>, seed: u32) -> Vec<u8> {
@@ -213,7 +238,7 @@ impl Framing {
         key: u64,
     ) -> io::Result<T> {
         let mut read = vec![0; (bytes.end - bytes.start) as usize];
-        file.read_exact_at(&mut read, bytes.start)?;
+        file.read_stored(&mut read, bytes.start)?;
         let frame = self.split(&read).filter(|(head, _)| head.key == key);
         let cause =
             || damaged(file.path(), format!("the frame at byte {} is damaged", bytes.start));

@@ -20,7 +20,7 @@ use fs_err::os::unix::fs::FileExt;
 use fs_err::{File, OpenOptions};
 
 use crate::durable::{self, MAX_UNSYNCED_BYTES};
-use crate::frame::{Head, Preamble, damaged, is_damage};
+use crate::frame::{Head, Preamble, ReadStored, damaged, is_damage};
 use crate::staging::Stage;
 use crate::{cache, uncached};
 
@@ -33,9 +33,13 @@ pub(crate) struct Place {
 }
 
 impl Place {
-    pub fn bytes(&self) -> io::Result<Vec<u8>> {
+    fn payload(&self) -> io::Result<Vec<u8>> {
         let mut payload = vec![0; self.head.len as usize];
-        self.file.read_exact_at(&mut payload, self.start + Head::BYTES as u64)?;
+        self.read_at(&mut payload, 0).map(|()| payload)
+    }
+
+    pub fn bytes(&self) -> io::Result<Vec<u8>> {
+        let payload = self.payload()?;
         if self.head.matches(&payload) {
             return Ok(payload);
         }
@@ -48,7 +52,7 @@ impl Place {
 
     /// Reads some of the payload, unchecked.
     pub fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
-        self.file.read_exact_at(bytes, self.start + Head::BYTES as u64 + offset)
+        self.file.read_stored(bytes, self.start + Head::BYTES as u64 + offset)
     }
 
     /// Has the system read this frame in the background.
@@ -129,7 +133,7 @@ impl FrameFile {
         let file = OpenOptions::new().read(true).write(true).create(create).open(path)?;
         let (len, file) = (file.metadata()?.len(), Arc::new(file));
         let mut first = vec![0; len.min(Preamble::BYTES as u64) as usize];
-        file.read_exact_at(&mut first, 0)?;
+        file.read_stored(&mut first, 0)?;
         let has_preamble = preamble.starts(path, &first)?;
         // Each head's checksum covers the preamble, so an intact one proves what that was.
         let places = Self::intact_frames(&file, preamble, len, frames)?;
@@ -157,7 +161,7 @@ impl FrameFile {
 
     fn tail(file: &File, preamble: Preamble, bytes: Range<u64>) -> io::Result<Tail> {
         let mut head = vec![0; (bytes.end - bytes.start).min(Head::BYTES as u64) as usize];
-        file.read_exact_at(&mut head, bytes.start)?;
+        file.read_stored(&mut head, bytes.start)?;
         Ok(match preamble.framing().provisional().head(&head) {
             Some(_) => Tail::Staged,
             None if bytes.is_empty() => Tail::None,
@@ -174,7 +178,7 @@ impl FrameFile {
         let (mut places, mut start) = (Vec::new(), Preamble::BYTES as u64);
         let (framing, mut bytes) = (preamble.framing(), [0; Head::BYTES]);
         while start + Head::BYTES as u64 <= len {
-            file.read_exact_at(&mut bytes, start)?;
+            file.read_stored(&mut bytes, start)?;
             let whole = framing.head(&bytes).filter(|head| start + head.frame_bytes() <= len);
             let Some(head) = whole else { break };
             places.push(Place { file: Arc::clone(file), start, head });
@@ -187,9 +191,9 @@ impl FrameFile {
             if places[index + 1..].iter().any(|later| later.head.key == key) {
                 continue;
             }
-            match places[index].bytes() {
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => spoilt.push(index),
-                result => drop(result?),
+            // No crash explains a failed read. Such a frame stays, and its reader has it mended.
+            if places[index].payload().is_ok_and(|payload| !places[index].head.matches(&payload)) {
+                spoilt.push(index);
             }
         }
         match frames {
@@ -210,6 +214,21 @@ impl FrameFile {
 
     pub fn place(&self, key: u64) -> Option<Place> {
         self.places.get(&key).cloned()
+    }
+
+    /// Writes each head again that no longer reads as it did. Only the next start would read it, and
+    /// would then lose all later frames.
+    pub fn mend_heads(&self) -> io::Result<()> {
+        let mut found = [0; Head::BYTES];
+        for Place { file, start, head } in self.places.values() {
+            let bytes = self.preamble.framing().head_bytes(*head);
+            if file.read_stored(&mut found, *start).map(|()| found != *bytes)? {
+                tracing::warn!(path = %file.path().display(), start, "mending a damaged head");
+                crate::frame::count_damage();
+                file.write_all_at(&bytes, *start).and_then(|()| file.sync_data())?;
+            }
+        }
+        Ok(())
     }
 
     /// Whether the file has lost bytes since it was opened.
@@ -273,14 +292,14 @@ impl FrameFile {
     /// Whether the file ends inside the frame whose intact head begins the tail.
     fn tail_is_one_cut_frame(&self, tail_bytes: u64) -> io::Result<bool> {
         let mut head = vec![0; tail_bytes.min(Head::BYTES as u64) as usize];
-        self.file.read_exact_at(&mut head, self.end)?;
+        self.file.read_stored(&mut head, self.end)?;
         Ok(self.preamble.framing().head(&head).is_some_and(|head| head.frame_bytes() > tail_bytes))
     }
 
     /// Such a frame is only kept, and never used: its bytes could be a stranger's, in a payload.
     fn tail_has_whole_frame(&self, tail_bytes: u64) -> io::Result<bool> {
         let mut tail = vec![0; tail_bytes as usize];
-        self.file.read_exact_at(&mut tail, self.end)?;
+        self.file.read_stored(&mut tail, self.end)?;
         Ok((0..tail.len()).any(|start| self.preamble.framing().starts_whole_frame(&tail[start..])))
     }
 

@@ -27,7 +27,7 @@ mod staging;
 mod uncached;
 
 pub use chain::{ChainStore, Custodian, Prunable, Retention, Salvage};
-pub use frame::{Framing, Head, Preamble};
+pub use frame::{DAMAGE_FOUND, Framing, Head, Preamble};
 pub use guides::GuidedBody;
 pub use known_keys::KnownKeys;
 pub use label::{Coverage, Label};

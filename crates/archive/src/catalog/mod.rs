@@ -235,7 +235,14 @@ impl Catalog {
         height: Height,
     ) -> io::Result<impl Iterator<Item = io::Result<Vec<u8>>> + use<>> {
         let mut blocks = self.named_blocks(&self.snapshots, height);
-        if blocks.len() > 1 {
+        if blocks.is_empty() && self.snapshots.contains_key(&height) {
+            // One in the old layout has no manifest that names its block, and its repairs are under that.
+            let own = || self.block_in(&self.run(self.epochs().of(height))?, height);
+            blocks.extend(match height {
+                Height::GENESIS => Some(Checkpoint { height, hash: self.archive().network() }),
+                _ => if_intact(own())?.flatten(),
+            });
+        } else if blocks.len() > 1 {
             let run = self.run(self.epochs().of(height))?;
             let own = self.block_in(&run, height)?;
             blocks.retain(|&block| Some(block) == own);

@@ -8,8 +8,8 @@ mod snapshots;
 use std::collections::BTreeMap;
 use std::io;
 
-use anyhow::{Context, Error, Result, ensure};
-use keyturn_chain::{Checkpoint, Genesis, HeaderRun, Height, Schedule};
+use anyhow::{Context, Error, Result, anyhow};
+use keyturn_chain::{Body, Checkpoint, Genesis, HeaderRun, Height, Schedule};
 use keyturn_history::{Disk, Headers, Piece, Restoration, Restored};
 use keyturn_storage::{ChainWriter, Proofs};
 use keyturn_store::{Retention, Salvage};
@@ -17,6 +17,7 @@ use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use self::snapshots::{forget_damaged_snapshots, take_snapshot};
 use crate::checks::{Certifier, verified_body};
+use crate::names::GENESIS;
 use crate::{Archive, Catalog, Kind, RunId, is_cold, is_loss};
 
 pub struct Restorer<'a> {
@@ -54,8 +55,13 @@ impl<'a> Restorer<'a> {
         progress: &'a dyn Fn(String),
     ) -> Result<Self> {
         for copy in &copies {
-            let is_own = copy.claimed_network()? == Some(genesis.hash());
-            ensure!(is_own, "{} is no archive of this network", copy.bucket().location());
+            let place = copy.bucket().location();
+            copy.require_network().map_err(|error| match error.kind() {
+                io::ErrorKind::InvalidInput => {
+                    anyhow!("{place} is no archive of this network: {error}")
+                }
+                _ => error.into(),
+            })?;
         }
         let (archive, schedule) = (Catalog::read(copies, genesis)?, Schedule::new(genesis)?);
         Ok(Self { archive, salvage, genesis, schedule, numbers: BTreeMap::new(), progress })
@@ -83,21 +89,35 @@ impl<'a> Restorer<'a> {
             &look(store),
         )
         .map_err(Error::msg)?;
+        let signed_from =
+            store.first_kept(retention.signature_blocks, self.genesis.window_blocks, tip);
         while let Some(piece) = restoration.begin() {
             (self.progress)(piece.to_string());
-            let cause = self.take(store, piece).with_context(|| format!("cannot take {piece}"))?;
+            let cause = self
+                .take(store, piece, signed_from)
+                .with_context(|| format!("cannot take {piece}"))?;
             restoration.finish(piece, cause, &look(store));
         }
         restoration.end(&look(store)).map_err(Error::msg)
     }
 
     /// Returns why the archive could not give some of it. It fails if a store is out of reach.
-    fn take(&self, store: &mut impl ChainWriter, piece: Piece) -> Result<Option<String>> {
+    fn take(
+        &self,
+        store: &mut impl ChainWriter,
+        piece: Piece,
+        signed_from: Height,
+    ) -> Result<Option<String>> {
         let run = |epoch| store.header_run(epoch)?.context("the node lacks its headers");
         match piece {
             Piece::Snapshot(height) => {
                 match take_snapshot(&self.archive, self.genesis, store, height) {
-                    Err(error) if is_lack(&error) || error.downcast_ref().is_some_and(is_cold) => {
+                    Err(error)
+                        if is_lack(&error)
+                            || error
+                                .downcast_ref()
+                                .is_some_and(|it| is_cold(it) || self.is_rot(it)) =>
+                    {
                         (self.progress)(format!("without {piece}: {error:#}"));
                         Ok(Some(format!("{error:#}")))
                     }
@@ -105,16 +125,24 @@ impl<'a> Restorer<'a> {
                 }
             }
             Piece::Bodies { epoch, is_kept } => {
-                Ok(self.take_bodies(&run(epoch)?, is_kept, store)?)
+                let after_snapshot = store.snapshots().pop().unwrap_or_default().next();
+                let keeps_signatures = epoch >= store.epochs().of(signed_from.min(after_snapshot));
+                Ok(self.take_bodies(&run(epoch)?, (is_kept, keeps_signatures), store)?)
             }
             Piece::Certificates(epoch) => Ok(self.take_certificates(&run(epoch)?, store)?),
         }
     }
 
+    /// A store with checksums of its own tells of rot by failing for one object, and not for others.
+    fn is_rot(&self, error: &io::Error) -> bool {
+        let answers = |copy: &Archive| copy.bucket().has(GENESIS).is_ok();
+        error.kind() == io::ErrorKind::Other && self.archive.copies().iter().all(answers)
+    }
+
     fn take_bodies(
         &self,
         run: &HeaderRun,
-        is_kept: bool,
+        (is_kept, keeps_signatures): (bool, bool),
         store: &mut impl ChainWriter,
     ) -> io::Result<Option<String>> {
         let first = store.epochs().first_header(run.epoch).0;
@@ -127,12 +155,19 @@ impl<'a> Restorer<'a> {
             return Ok(None);
         }
         for kind in [Kind::Bodies, Kind::Unsigned] {
-            let lacking = Vec::from_iter(store.stock().signed.gaps(&heights).flatten());
+            let held = if keeps_signatures { store.stock().signed } else { store.stock().bodies };
+            let lacking = Vec::from_iter(held.gaps(&heights).flatten());
             let check = |height: Height, bytes: &[u8]| {
                 verified_body(height, &run.headers[(height.0 - first) as usize].contents, bytes)
             };
-            let put = |height, body| store.put_body(height, &body);
-            cause = cause.or(self.read((kind, run), lacking, check, put)?);
+            let executed_from = store.snapshots().pop().unwrap_or_default().next();
+            let put = |height, mut body: Body| {
+                if !keeps_signatures {
+                    body.prune_witnesses();
+                }
+                store.put_body(height, &body)
+            };
+            cause = cause.or(self.read((kind, run), (lacking, Some(executed_from)), check, put)?);
         }
         store.sync().map(|()| cause)
     }
@@ -150,7 +185,7 @@ impl<'a> Restorer<'a> {
         }
         let check = |height, bytes: &[u8]| certifier.of_block(height, bytes);
         let cause =
-            self.read((Kind::Certificates, run), lacking, check, |height, certificate| {
+            self.read((Kind::Certificates, run), (lacking, None), check, |height, certificate| {
                 found.push((height, certificate));
                 Ok(())
             })?;
@@ -161,11 +196,11 @@ impl<'a> Restorer<'a> {
     }
 
     /// Gives `put` what passes `check` of each of `heights`. Returns the first cause for which a frame
-    /// is lost or cold in every copy.
+    /// is lost or cold in every copy. One that a start needs and the store fails to give ends the restore.
     fn read<T>(
         &self,
         (kind, run): (Kind, &HeaderRun),
-        heights: Vec<u64>,
+        (heights, needed_from): (Vec<u64>, Option<Height>),
         check: impl Fn(Height, &[u8]) -> io::Result<T>,
         mut put: impl FnMut(Height, T) -> io::Result<()>,
     ) -> io::Result<Option<String>> {
@@ -180,6 +215,10 @@ impl<'a> Restorer<'a> {
                 .get(height.0, &mut |_, bytes| check(height, bytes).map(|it| value = Some(it)))
             {
                 Err(error) if is_loss(&error) || is_cold(&error) => cause = cause.or(Some(error)),
+                Err(error) if needed_from.is_none_or(|it| height < it) && self.is_rot(&error) => {
+                    (self.progress)(format!("without a part of block {height}: {error}"));
+                    cause = cause.or(Some(error));
+                }
                 read => read?.and(value).map_or(Ok(()), |value| put(height, value))?,
             }
         }

@@ -64,13 +64,19 @@ fn take_references(archive: &Catalog, store: &impl ChainReader, manifest: &Manif
     if let Some(first) = (0..LogSegment::count(size)).find(|&number| !is_held(number)) {
         for (number, entries) in (first..).zip(archive.log(&wanted.frontier, first)?) {
             let (own, entries) = (LogSegment::indexes(number, held), entries?);
-            let replacement = entries.get(..own.count()).filter(|it| !it.is_empty());
-            if let Some(replacement) = replacement.filter(|_| !is_intact(number)) {
+            // The node may hold more of the segment than the snapshot names, or less.
+            let replacement = &entries[..own.count().min(entries.len())];
+            if !replacement.is_empty() && !is_intact(number) {
                 log.mend(number, replacement)?;
             }
             log.append(number * LogSegment::ENTRIES, &entries)?;
         }
     }
-    ensure!(log.confirm(manifest.height(), &wanted.frontier)?, "the node's log stays damaged");
+    let last = LogSegment::count(size).checked_sub(1);
+    let is_whole = last.is_none_or(|number| log.entries(LogSegment::indexes(number, size)).is_ok());
+    ensure!(
+        is_whole && log.confirm(manifest.height(), &wanted.frontier)?,
+        "the node's log stays damaged. Move data/references away, and restore again"
+    );
     Ok(log.sync()?)
 }

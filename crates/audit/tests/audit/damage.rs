@@ -131,6 +131,18 @@ fn a_checkpoint_hides_neither_a_hole_nor_an_earlier_export() {
 }
 
 #[test]
+fn the_repair_of_a_snapshot_in_the_old_layout_is_found() {
+    let network = Network::new(5);
+    let archive = network.export_in_old_layout();
+    let (path, mut bytes) =
+        (archive.path("snapshots", 0), fs::read(archive.path("snapshots", 0)).unwrap());
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert_eq!(archive.verdict(Transfers), Some((Bad, 1)));
+    assert_eq!(network.export_into(archive.dir).verdict(Transfers), None);
+}
+
+#[test]
 fn an_empty_archive_or_one_of_another_network_does_not_pass() {
     assert_eq!(Network::new(0).export().verdict(Seals), Some((Missing, 1)));
     let mut archive = Network::new(12).export();

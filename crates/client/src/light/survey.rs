@@ -145,7 +145,11 @@ impl Light {
             || other.committee_at(theirs.height).number <= ours.number;
         let contradicts =
             (is_known && ours.hash() != theirs.committee) || other.committees().iter().any(differs);
-        if !contradicts && !error.is_conflict() {
+        // Two histories can have one committee at that height.
+        let own_block = self.pool().ask(async |any| self.by_path(&any, theirs.height).await);
+        let is_other =
+            self.is_below_top(theirs.height) && own_block.await.is_ok_and(|it| it != theirs);
+        if !contradicts && !is_other && !error.is_conflict() {
             return self.tip_from(node).await;
         }
         let rival = "a history that was verified first";

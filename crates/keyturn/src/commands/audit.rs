@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keyturn_archive::{Archive, Location};
 use keyturn_audit::{
-    ArchiveSource, Depth, Exported, NodeSource, Options, Part, Selection, Source, Stretch,
+    ArchiveSource, Depth, Exported, NodeSource, Options, Part, Problem, Selection, Source, Stretch,
 };
 use keyturn_chain::{Checkpoints, Height};
 
@@ -76,6 +76,9 @@ impl AuditArgs {
         };
         let options = Options { depth: self.depth, checkpoint, earlier_checkpoint, range };
         let report = keyturn_audit::audit(&genesis, &*source, options, &progress);
+        if let Some(abort) = report.failure.as_ref().filter(|it| it.problem == Problem::Aborted) {
+            return Err(failure(BAD_INPUT, &abort.reason));
+        }
         Ok(Report::new(&report, &report).ok_if(report.ok))
     }
 }

@@ -4,9 +4,9 @@ use keyturn_api::ScheduleReport;
 use keyturn_chain::control::view::{Ending, PastProposal};
 use serde_json::{Value, json};
 
-use crate::operators::{activation, api, confirming, get, pass};
+use crate::operators::{activation, api, confirming, get, homes, pass};
 use crate::relay::{Fault, Relay};
-use crate::support::{Sandbox, quick};
+use crate::support::{Sandbox, quick, wait_blocks};
 
 fn propose(sandbox: &Sandbox, options: &str) -> String {
     let proposed = sandbox.ok(&format!("schedule propose --home net/node0 --at 100000 {options}"));
@@ -128,4 +128,31 @@ fn a_late_approval_fails_if_other_keys_have_activated_than_it_names() {
     let approve = format!("schedule approve --home net/node0 --proposal {id} --keys");
     sandbox.fails("bad_input", &format!("{approve} {}", "ab".repeat(32)));
     sandbox.ok(&format!("{approve} {}", keys.as_str().unwrap()));
+}
+
+#[test]
+fn an_audit_does_not_credit_an_approval_that_a_replacement_of_keys_has_erased() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    let change = "schedule propose --home net/node0 --suite hybrid --min-ready 0.7";
+    let change = sandbox.ok(change)["proposal"].take();
+    let change = change.as_str().unwrap();
+    let ask = |what: &str, nodes| sandbox.ok(&format!("schedule {what} {}", homes(nodes)));
+    ask(&format!("approve --proposal {change}"), 3..4);
+    sandbox.ok("key replace --home net/node3 --out new.json");
+    let keys = confirming(&sandbox, "new.json");
+    let rescue = ask(&format!("propose --replace-keys new.json {keys}"), 2..3)["proposal"].take();
+    ask(&format!("approve --proposal {} {keys}", rescue.as_str().unwrap()), 0..2);
+    activation(&sandbox, &net, rescue.as_str().unwrap());
+    ask(&format!("cancel --proposal {change}"), 3..4);
+    ask(&format!("approve --proposal {change}"), 1..3);
+    for node in 0..3 {
+        sandbox.ok(&format!("key register --home net/node{node} --scheme ml-dsa-65"));
+    }
+    activation(&sandbox, &net, change);
+    wait_blocks(&net, 0, 2);
+    let audit = "audit --genesis net/genesis.json --depth transfers --node";
+    let report = sandbox.ok(&format!("{audit} {}", api(&net, 0)));
+    let approvers = report["changes"][1]["approvers"].as_array().unwrap().iter();
+    assert_eq!(Vec::from_iter(approvers.map(|it| it["validator"].clone())), [0, 1, 2]);
 }

@@ -208,6 +208,8 @@ impl Scrape {
         self.gauge("home_unwritable", help, app.handle.store.is_home_unwritable());
         let help = "How many kinds of history that the node should keep have a gap";
         self.gauge("history_gaps", help, status.history_gaps.len() as u64);
+        let help = "Pieces of history or state that were found damaged on the node's disk";
+        self.counter("disk_damage", help, &keyturn_store::DAMAGE_FOUND);
         let help = "Epochs that the node would prune if a keeper said that it keeps them";
         self.gauge("epochs_without_keeper", help, app.handle.store.epochs_without_keeper());
         let (log, unindexed) =

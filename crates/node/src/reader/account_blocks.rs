@@ -114,6 +114,11 @@ impl<'a> AccountBlocks<'a> {
         })
     }
 
+    /// Whether the disk has lost blocks that this does not ask the archive for.
+    pub fn was_pruned_meanwhile(&self, tip: Height) -> bool {
+        self.store.extent().earliest_body(tip) > self.local_from()
+    }
+
     fn local_from(&self) -> Height {
         self.past.map_or(Height::GENESIS, |(_, local)| local)
     }

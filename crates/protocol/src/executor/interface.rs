@@ -200,11 +200,13 @@ impl From<Rejection> for Failure {
 impl From<keyturn_ledger::SnapshotError> for Failure {
     fn from(error: keyturn_ledger::SnapshotError) -> Self {
         use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+        const EIO: i32 = 5;
+        // After a bad sector, the snapshot returns at a start that can read its keys.
+        let damage =
+            [InvalidData, NotFound, UnexpectedEof, io::Error::from_raw_os_error(EIO).kind()];
         match error {
-            // A read that fails for now must not cost the snapshot.
-            keyturn_ledger::SnapshotError::Keys(kind, cause)
-                if !matches!(kind, InvalidData | NotFound | UnexpectedEof) =>
-            {
+            // A full disk or a lacking permission is the fault of neither a snapshot nor a peer.
+            keyturn_ledger::SnapshotError::Keys(kind, cause) if !damage.contains(&kind) => {
                 io::Error::new(kind, cause).into()
             }
             error => Self::Lie(error.into()),

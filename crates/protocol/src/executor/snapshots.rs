@@ -148,6 +148,19 @@ impl Snapshots {
         }
     }
 
+    /// Takes a full snapshot out of turn if the last was set aside, and the disk no longer gives the state.
+    pub(super) fn replace_if_lost(&mut self, chain: &Chain, state: &mut State) {
+        if self.is_writing() {
+            return;
+        }
+        let newest = chain.storage.snapshots().pop().unwrap_or_default();
+        if newest < self.since_full.base && newest.next() < chain.storage.extent().bodies_from {
+            self.due = Some((state.height(), Due::Full(state.freeze())));
+            self.since_full.base = state.height();
+            state.begin_increment();
+        }
+    }
+
     /// Starts counting at a state that comes from elsewhere, and so shares no earlier base.
     pub(super) fn adopt(&mut self, chain: &Chain, state: &mut State) {
         self.since_full.base = state.height();

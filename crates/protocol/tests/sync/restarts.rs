@@ -287,3 +287,14 @@ fn an_archive_that_starts_with_a_gap_fills_it_once_any_peer_can() {
     while node.step().unwrap() {}
     assert_eq!(node.disk.certificate_gap(), None);
 }
+
+#[test]
+fn a_pruned_node_that_loses_its_snapshots_takes_another_with_the_next_block() {
+    let mut network = Network::new();
+    network.grow_to(45);
+    let mut disk = network.node.disk.clone();
+    disk.prune_bodies(Height(20));
+    disk.snapshots()[1..].iter().for_each(|&height| disk.remove_snapshot(height).unwrap());
+    network.grow_to(46);
+    assert_eq!(Node::start(&network.genesis, disk.backup(), settings()).height(), Some(Height(46)));
+}

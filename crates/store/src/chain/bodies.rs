@@ -1,5 +1,6 @@
 //! Bodies, in one file an epoch and in any order.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -38,6 +39,8 @@ pub(crate) struct Bodies {
     synced: Mutex<RangeSet<u64>>,
     unsigned: Unsigned,
     whole: Mutex<WholeEpochs>,
+    /// The heights that were found damaged. A start reads only those again.
+    suspects: Mutex<ValueFile<BTreeSet<u64>>>,
     cached: Mutex<Cached>,
     staging: Mutex<Option<Staging<Body>>>,
 }
@@ -52,6 +55,7 @@ impl Bodies {
         former_tip: Height,
     ) -> io::Result<Self> {
         let files = FileSet::open(Folder::new(data, network, BODIES), Frames::Independent)?;
+        files.folder.take_back_readable()?;
         let list = data.join("bodies.cache");
         let mut whole = WholeEpochs::open(&list, network)?;
         let (mut held, mut still_whole) = (RangeSet::new(), RangeSet::new());
@@ -65,11 +69,21 @@ impl Bodies {
                 still_whole.insert(epoch..epoch + 1);
                 continue;
             }
-            for height in files.recover(epoch)? {
+            for height in or_set_aside(&files, epoch, files.recover(epoch))? {
                 let (mut start, place) = ([0; TELLING_BYTES], files.require(epoch, height)?);
                 let is_read = place.read_at(&mut start, 0).is_ok();
                 unsigned.set(height..height + 1, is_read && Body::is_pruned_encoding(&start));
                 held.insert(height..height + 1);
+            }
+        }
+        let suspects = ValueFile::<BTreeSet<u64>>::new(
+            data.join("suspects.cache"),
+            Preamble::new(*b"susp", network),
+        );
+        for height in suspects.read().ok().flatten().into_iter().flatten() {
+            let read = || files.require(epochs.of(Height(height)), height)?.bytes();
+            if held.contains(&height) && read().is_err_and(|error| is_damage(&error)) {
+                held.remove(height..height + 1);
             }
         }
         whole.set(still_whole)?;
@@ -88,6 +102,7 @@ impl Bodies {
             synced,
             unsigned,
             whole,
+            suspects: suspects.into(),
             cached,
             staging,
         })
@@ -178,7 +193,10 @@ impl Bodies {
     fn forget_damaged(&self, height: Height) -> io::Result<()> {
         let (epoch, path) = (self.epochs.of(height), self.path(height));
         tracing::warn!(path = %path.display(), %height, "a body is damaged, so peers are asked");
+        crate::frame::count_damage();
+        self.note_suspect(height);
         self.files.reopen_if_cut(epoch)?;
+        or_set_aside(&self.files, epoch, self.files.keys(epoch))?;
         let mut synced = self.synced.lock();
         for other in self.epochs.first_header(epoch).0..=self.epochs.last(epoch).0 {
             // The lock keeps out a body that is added between the look and the removal.
@@ -189,6 +207,16 @@ impl Bodies {
             }
         }
         Ok(())
+    }
+
+    fn note_suspect(&self, height: Height) {
+        let file = self.suspects.lock();
+        let mut heights = file.read().ok().flatten().unwrap_or_default();
+        if heights.insert(height.0)
+            && let Err(error) = file.write(&heights)
+        {
+            tracing::warn!(%error, "cannot note a damaged body for the next start");
+        }
     }
 
     /// Starts to write a large body that may soon be [put](Self::put), in place of any earlier one.
@@ -345,6 +373,19 @@ impl Bodies {
         let ranges = synced.iter().map(|run| first(run.start)..run.end / self.epochs.0);
         self.unsigned.save()?;
         whole.set(ranges.filter(|epochs| !epochs.is_empty()).collect())
+    }
+}
+
+/// The `keys` of an epoch's file. One whose heads cannot be read can take no mended body, and is set aside.
+fn or_set_aside(files: &FileSet, epoch: u64, keys: io::Result<Vec<u64>>) -> io::Result<Vec<u64>> {
+    let aside = durable::unread_name(&files.folder.path(epoch));
+    match keys {
+        Err(error) if is_damage(&error) && !aside.exists() => {
+            tracing::warn!(%error, "setting an unreadable file of bodies aside");
+            crate::frame::count_damage();
+            files.set_aside(epoch, &aside).map(|()| Vec::new())
+        }
+        keys => keys,
     }
 }
 

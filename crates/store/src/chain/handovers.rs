@@ -58,7 +58,7 @@ impl HeldCommittees {
 
 #[derive(Debug)]
 pub(super) struct Handovers {
-    files: FileSet,
+    pub files: FileSet,
     genesis: Arc<Committee>,
     held: RwLock<HeldCommittees>,
     /// Each outline is stamped with its frame, which a later one can replace.
@@ -149,6 +149,7 @@ impl Handovers {
         if read.as_ref().is_err_and(is_damage) && self.damaged.lock().insert(number) {
             let path = self.path();
             tracing::warn!(path = %path.display(), number, "a stored handover is damaged, so peers are asked for it");
+            crate::frame::count_damage();
         }
         read.map(Some)
     }

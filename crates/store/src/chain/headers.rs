@@ -321,6 +321,7 @@ impl Headers {
             Err(error) if is_damage(&error) => {
                 if self.damaged_certificates.lock().insert(height) {
                     tracing::warn!(%error, "a block's own certificate is damaged");
+                    crate::frame::count_damage();
                 }
                 Ok(None)
             }

@@ -88,7 +88,13 @@ impl Parts {
             Position::Handover(number) if number <= self.handovers.newest() => {
                 (length(self.handovers.get(number).ok()), Position::Handover(number + 1))
             }
-            Position::Handover(_) => (0, Position::SnapshotPart(Height::GENESIS, 0)),
+            Position::Handover(_) => {
+                let Self { handovers, headers, snapshots, .. } = self;
+                for files in [&handovers.files, &headers.sealed.files, &snapshots.files] {
+                    files.mend_heads();
+                }
+                (0, Position::SnapshotPart(Height::GENESIS, 0))
+            }
             Position::SnapshotPart(from, index) => self.read_snapshot_part(from, index),
             Position::LogSegment(number) if number < LogSegment::count(self.references.size()) => {
                 self.references.read_back(number);

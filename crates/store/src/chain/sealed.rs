@@ -49,7 +49,7 @@ struct Roots {
 
 #[derive(Debug)]
 pub(super) struct Sealed {
-    files: FileSet,
+    pub files: FileSet,
     file_epochs: u64,
     roots: RwLock<Roots>,
     cache: Cache<Hash>,
@@ -138,6 +138,7 @@ impl Sealed {
         if read.as_ref().is_err_and(is_damage) && self.damaged.lock().insert(epoch) {
             let path = self.path(epoch);
             tracing::warn!(path = %path.display(), epoch, "a stored epoch is damaged, so peers are asked for it");
+            crate::frame::count_damage();
         }
         read
     }

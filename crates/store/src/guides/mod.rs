@@ -81,13 +81,24 @@ impl Guides {
     /// Removes the files of all epochs but those of which some body is `held`.
     pub fn prune(&self, held: &RangeSet<u64>) -> io::Result<()> {
         let unused = without(self.state.lock().epochs_with_files.clone(), held.iter());
-        for epoch in unused.into_iter().flatten() {
-            self.files.remove(epoch)?;
-            let mut state = self.state.lock();
-            state.epochs_with_files.remove(epoch..epoch + 1);
-            state.done.remove(self.epochs.start(epoch).0..self.epochs.start(epoch + 1).0);
-        }
+        unused.into_iter().flatten().try_for_each(|epoch| self.remove(epoch))
+    }
+
+    fn remove(&self, epoch: u64) -> io::Result<()> {
+        self.files.remove(epoch)?;
+        let mut state = self.state.lock();
+        state.epochs_with_files.remove(epoch..epoch + 1);
+        state.done.remove(self.epochs.start(epoch).0..self.epochs.start(epoch + 1).0);
         Ok(())
+    }
+
+    /// A file whose heads cannot be read is dropped.
+    fn has_intact_guide(&self, height: Height) -> io::Result<bool> {
+        let epoch = self.epochs.of(height);
+        match self.files.place(epoch, height.0) {
+            Err(error) if is_damage(&error) => self.remove(epoch).map(|()| false),
+            place => Ok(place?.is_some_and(|guide| guide.bytes().is_ok())),
+        }
     }
 
     /// Writes the guides of some bodies, the newest first.
@@ -119,9 +130,7 @@ impl Guides {
     /// Gives a body an intact guide if it needs one, and says how many of its bytes were read for that.
     fn provide(&self, bodies: &Bodies, height: Height) -> io::Result<u64> {
         let epoch = self.epochs.of(height);
-        if large_body(bodies, height)?.is_none()
-            || self.files.place(epoch, height.0)?.is_some_and(|guide| guide.bytes().is_ok())
-        {
+        if large_body(bodies, height)?.is_none() || self.has_intact_guide(height)? {
             return Ok(0);
         }
         let new = self.state.lock().new.iter().find(|it| it.0 == height).cloned();

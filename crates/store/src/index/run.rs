@@ -9,10 +9,9 @@ use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fs_err::File;
-use fs_err::os::unix::fs::FileExt;
 
 use crate::durable::{self, MAX_UNSYNCED_BYTES};
-use crate::frame::{Head, Preamble, damaged};
+use crate::frame::{Head, Preamble, ReadStored, damaged};
 use crate::layout::Folder;
 use crate::uncached;
 
@@ -138,7 +137,7 @@ impl Run {
     pub fn open(folder: &Folder, first: u64) -> io::Result<Self> {
         let (file, preamble) = (File::open(folder.path(first))?, folder.preamble);
         let mut start = [0; Preamble::BYTES + Head::BYTES];
-        file.read_exact_at(&mut start, 0)?;
+        file.read_stored(&mut start, 0)?;
         let list = preamble.framing().head(&start[Preamble::BYTES..]);
         let (true, Some(list)) = (preamble.starts(file.path(), &start)?, list) else {
             return Err(damaged(file.path(), "its first bytes are damaged"));
@@ -154,7 +153,7 @@ impl Run {
 
     fn frame<T: BorshDeserialize>(&self, start: u64, max_bytes: u64) -> io::Result<T> {
         let mut bytes = vec![0; max_bytes.min(self.bytes.saturating_sub(start)) as usize];
-        self.file.read_exact_at(&mut bytes, start)?;
+        self.file.read_stored(&mut bytes, start)?;
         let frame = self.preamble.framing().split(&bytes);
         frame.and_then(|(_, payload)| borsh::from_slice(payload).ok()).ok_or_else(|| self.damage())
     }
@@ -178,7 +177,7 @@ impl Run {
         let (mut low, mut high, mut first) = (0, self.pages, [0; size_of::<u64>()]);
         while low < high {
             let middle = low.midpoint(high);
-            self.file.read_exact_at(&mut first, listed_at(middle))?;
+            self.file.read_stored(&mut first, listed_at(middle))?;
             if u64::from_le_bytes(first) < key { low = middle + 1 } else { high = middle }
         }
         Ok(low)

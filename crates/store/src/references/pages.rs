@@ -75,6 +75,7 @@ impl Pages {
         read.inspect_err(|error| {
             if self.damaged.lock().insert(page / SEGMENT_PAGES) {
                 tracing::warn!(%error, "a part of the log of references has to be fetched again");
+                crate::frame::count_damage();
             }
         })
     }

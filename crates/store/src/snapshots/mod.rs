@@ -60,7 +60,7 @@ pub(crate) struct Keys {
 
 #[derive(Debug)]
 pub(crate) struct Snapshots {
-    files: FileSet,
+    pub files: FileSet,
     /// With the time of the last read.
     finished: Mutex<BTreeMap<Height, Option<Instant>>>,
     /// The heights of those that were set aside, also by an earlier process.
@@ -276,6 +276,7 @@ impl Snapshots {
         }
         let path = self.files.folder.path(height.0);
         tracing::warn!(path = %path.display(), "setting an unusable snapshot aside");
+        crate::frame::count_damage();
         self.damaged.lock().insert(height.0);
         self.files.set_aside(height.0, &durable::damaged_name(&path))
     }

@@ -119,6 +119,27 @@ fn a_damaged_body_or_certificate_costs_only_itself() {
 }
 
 #[test]
+fn a_restart_remembers_a_damaged_body_far_from_its_files_end() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(BLOCKS));
+    let mut store = chain.open(data.path());
+    let mut long = body(1);
+    long.transfers = vec![long.transfers[0].clone(); 30_000];
+    for height in 1..4 {
+        chain.append(&mut store, height);
+        store.put_body(Height(height), &long).unwrap();
+    }
+    chain.commit(&mut store, BLOCKS);
+    flip(&file(data.path(), "bodies", 0), 100);
+    assert!(store.body_bytes(Height(1)).is_err());
+    drop(store);
+    let mut store = chain.open(data.path());
+    assert_eq!(missing(&store), [1]);
+    store.put_body(Height(1), &long).and_then(|()| store.sync()).unwrap();
+    drop(store);
+    assert_eq!(missing(&chain.open(data.path())), [0; 0]);
+}
+
+#[test]
 fn the_frames_behind_each_damaged_head_stay_in_a_copy_of_their_own() {
     let data = tempdir().unwrap();
     let (chain, path) = (written(data.path()), file(data.path(), "bodies", 5));

@@ -40,3 +40,25 @@ fn rot_in_what_nobody_reads_is_found_in_the_background() {
     (1..5).for_each(|minutes| store.scrub(Instant::now() + Duration::from_secs(60 * minutes)));
     assert_eq!(found(), [true; 5]);
 }
+
+#[test]
+fn a_head_that_rots_in_an_open_file_is_mended_before_the_next_start() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(55));
+    let mut store = chain.open(data.path());
+    chain.commit(&mut store, 55);
+    for kind in ["handovers", "sealed"] {
+        flip(&data.path().join(format!("{kind}/000000000000.{kind}")), 60);
+    }
+    store.scrub(Instant::now() + Duration::from_secs(60));
+    drop(store);
+    assert_eq!(chain.open(data.path()).extent().headers, Height(55));
+}
+
+#[test]
+#[should_panic(expected = "is damaged or gone")]
+fn known_limit_a_store_opens_with_a_damaged_head_among_its_handovers() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(55));
+    chain.commit(&mut chain.open(data.path()), 55);
+    flip(&data.path().join("handovers/000000000000.handovers"), 60);
+    chain.open(data.path());
+}

@@ -186,15 +186,55 @@ fn a_follower_with_no_peers_is_exported_though_its_last_headers_have_no_bodies()
     assert_eq!(sandbox.ok(&format!("{AUDIT} --archive copy"))["blocks"], 19);
 }
 
+fn build_shim(sandbox: &Sandbox, source: &str) {
+    fs::write(sandbox.path("shim.c"), source).unwrap();
+    let mut cc = sandbox.command("cc");
+    assert!(cc.args(["-shared", "-fPIC", "shim.c", "-o", "shim.so"]).status().unwrap().success());
+}
+
+/// A preloaded library makes each read of some files fail, under whatever name.
+#[test]
+fn a_node_fetches_again_what_its_disk_cannot_read() {
+    use std::os::unix::fs::MetadataExt;
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let node = follower(&sandbox, &net, "sick", |_| ());
+    let is_whole =
+        |now: &Status| now.caught_up && now.height > Height(25) && now.history_gaps.is_empty();
+    await_status(&node, "it has all", is_whole);
+    stop_home(&sandbox, "sick");
+    let [bodies, accounts] = ["bodies/000000000001.bodies", "snapshots/000000000000.snapshots"]
+        .map(|name| sandbox.path("sick/data").join(name).metadata().unwrap().ino());
+    let source = format!(
+        "#include <errno.h>\n#include <sys/stat.h>\n#include <sys/syscall.h>\n#include <unistd.h>
+        ssize_t pread64(int file, void *bytes, size_t len, off_t at) {{
+            struct stat it;
+            if (fstat(file, &it) || (it.st_ino != {bodies}UL && it.st_ino != {accounts}UL))
+                return syscall(SYS_pread64, file, bytes, len, at);
+            errno = EIO;
+            return -1;
+        }}"
+    );
+    build_shim(&sandbox, &source);
+    let mut start = sandbox.keyturn("node --home sick");
+    let mut process = start.env("LD_PRELOAD", sandbox.path("shim.so")).spawn().unwrap();
+    until("it has all again", || {
+        assert_eq!(process.try_wait().unwrap(), None);
+        status(&node).is_some_and(|now| is_whole(&now))
+            && sandbox.run(&format!("{AUDIT} --node {} --to 25", node.url())).0 == 0
+    });
+    let found = metric(&node, "disk_damage_total");
+    process.kill().and_then(|()| process.wait()).unwrap();
+    assert!(found >= 2.0);
+}
+
 /// A preloaded library makes `link` fail, as it does on Azure Files or a mounted bucket.
 #[test]
 fn an_archive_needs_no_hard_links() {
     let sandbox = Sandbox::new();
     let fails = "() { errno = EOPNOTSUPP; return -1; }";
     let source = format!("#include <errno.h>\nint link{fails}\nint linkat{fails}\n");
-    fs::write(sandbox.path("shim.c"), source).unwrap();
-    let mut cc = sandbox.command("cc");
-    assert!(cc.args(["-shared", "-fPIC", "shim.c", "-o", "shim.so"]).status().unwrap().success());
+    build_shim(&sandbox, &source);
     let net = sandbox.network(&quick(1));
     wait_blocks(&net, 0, 12);
     let export = format!("export --node {} --archive share", net.node(0).unwrap().url());

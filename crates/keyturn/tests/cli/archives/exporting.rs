@@ -83,3 +83,21 @@ fn a_node_keeps_release_0_2_out_of_a_directory_in_the_old_layout() {
     restart_with(&sandbox, &net, |_| fs::create_dir(sandbox.path("history/bodies")).unwrap());
     until("the node locks it", || !is_free());
 }
+
+#[test]
+#[should_panic(expected = "the false headers hide the true ones")]
+fn known_limit_an_export_from_a_lying_node_costs_no_audited_block_of_an_open_epoch() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { epoch_blocks: Some(100_000), ..quick(1) });
+    let url = &net.network.validators[0].api;
+    wait_blocks(&net, 0, 3);
+    let last = sandbox.ok(&format!("{EXPORT} {url}"))["headers"].take();
+    wait_blocks(&net, 0, 3);
+    let lie = Fault::frames::<keyturn_chain::HeaderRun>(|run| {
+        run.headers.last_mut().unwrap().time_ms += 1
+    });
+    let liar = Relay::new(url, paths::RUNS, lie);
+    sandbox.run(&format!("{EXPORT} {}", liar.url));
+    let (status, _) = sandbox.run(&format!("{AUDIT} --archive copy --to {last}"));
+    assert_eq!(status, 0, "the false headers hide the true ones");
+}

@@ -20,6 +20,8 @@ mod long_orders;
 mod mending;
 mod objects;
 #[cfg(feature = "protocol-2")]
+mod recovering;
+#[cfg(feature = "protocol-2")]
 mod references;
 #[cfg(feature = "protocol-2")]
 mod restoring;

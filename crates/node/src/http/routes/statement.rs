@@ -146,10 +146,15 @@ impl Wanted {
                 self.page(blocks, own.clone())?
                     .ok_or_else(|| damaged("the statement lacks a block"))
             };
-            let blocks = AccountBlocks::with_past(past, self.account, tip);
-            match read(blocks.in_excerpts()) {
-                Err(error) if is_loss(&error) => read(blocks),
-                page => page,
+            loop {
+                let blocks = AccountBlocks::with_past(past, self.account, tip);
+                let page = match read(blocks.in_excerpts()) {
+                    Err(error) if is_loss(&error) => read(blocks),
+                    page => page,
+                };
+                if page.is_ok() || !blocks.was_pruned_meanwhile(tip) {
+                    return page;
+                }
             }
         });
         answer.await

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use keyturn_chain::{Height, LogEntry};
-use keyturn_ledger::State;
-use keyturn_storage::{Proofs, ReferenceLog};
+use keyturn_chain::{Height, LogEntry, decode};
+use keyturn_ledger::{Manifest, State};
+use keyturn_storage::{LOG_PAGE_ENTRIES, Proofs, ReferenceLog};
 
 use crate::executor::{Chain, snapshots};
 
@@ -39,13 +39,26 @@ impl Rebuild {
 
     pub fn step(mut self, chain: &Chain, state: &State) -> Step {
         let (count, mut work) = ((self.indexes.end - self.indexes.start) as usize, 0);
+        let log = chain.storage.references();
         while self.entries.len() < count {
             if work >= SLICE_WORK {
                 return Step::Going(self);
             }
+            let index = self.indexes.start + self.entries.len() as u64;
+            if let Some(held) = rest_of_page(&*log, index) {
+                self.next = held.last().map_or(self.next, |it| (it.height, it.position + 1));
+                self.entries.extend(held);
+                continue;
+            }
             let (height, position) = self.next;
             let body = chain.storage.body(height).ok().flatten();
-            let Some(body) = body.filter(|_| height <= state.height()) else { return Step::Failed };
+            let Some(body) = body.filter(|_| height <= state.height()) else {
+                let Some(snapshot) = snapshot_with_log_of(chain, index, height) else {
+                    return Step::Failed;
+                };
+                self.next = (snapshot.next(), 0);
+                continue;
+            };
             let logged = state.logged_by(height, &body).into_iter();
             self.entries.extend(logged.filter(|entry| entry.position >= position));
             (self.next, work) = ((height.next(), 0), work + snapshots::work(&body));
@@ -53,4 +66,19 @@ impl Rebuild {
         self.entries.truncate(count);
         Step::Done(self.entries)
     }
+}
+
+/// The entries from `index` to the end of its page, if the log has them intact. Their bodies may be pruned.
+fn rest_of_page(log: &dyn ReferenceLog, index: u64) -> Option<Vec<LogEntry>> {
+    let end = (index + 1).next_multiple_of(LOG_PAGE_ENTRIES).min(log.size());
+    (index < end).then(|| log.entries(index..end).ok())?
+}
+
+/// A snapshot from `height` on whose log has `size` entries. So no block up to it has the next one.
+fn snapshot_with_log_of(chain: &Chain, size: u64, height: Height) -> Option<Height> {
+    let size_at = |snapshot| {
+        let manifest: Manifest = decode(&chain.storage.snapshot_part(snapshot, 0).ok()??).ok()?;
+        Some(manifest.log()?.frontier.size())
+    };
+    chain.storage.snapshots().into_iter().rfind(|&it| it >= height && size_at(it) == Some(size))
 }
