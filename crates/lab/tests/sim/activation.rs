@@ -222,8 +222,10 @@ fn a_node_that_has_stopped_signing_does_not_report_ready() {
     let mut network = running(7, 4);
     network.register_keys(0..4, Scheme::ML_DSA_65);
     let copy = network.add_twin(3);
-    // Or it could claim the seat before any peer has a vote that it lacks.
-    network.run_until(network.height() + 2);
+    if VERSION.has(keyturn_crypto::Rule::Seats) {
+        // Or it could claim the seat before any peer has a vote that it lacks.
+        network.run_until(network.height() + 2);
+    }
     network.start(copy);
     network.wait_for(|network| network.status(copy).standing == Standing::Twin);
     network.kill(3);

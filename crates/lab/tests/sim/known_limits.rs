@@ -6,7 +6,6 @@ use keyturn_chain::control::view::Stage;
 use keyturn_crypto::{Scheme, Suite};
 use keyturn_lab::sim::{Seed, Simulation};
 
-use super::lost_records::with_a_keyless_last_holder;
 use super::{setup, steady};
 use crate::seconds;
 
@@ -40,13 +39,6 @@ fn a_quorum_whose_backups_are_copied_back_does_not_fork() {
 #[should_panic(expected = "P1: height 6 is both")]
 fn known_limit_a_quorum_that_is_rolled_back_with_no_trace_does_not_fork() {
     roll_back_a_quorum(Simulation::restore);
-}
-
-#[test]
-#[should_panic(expected = "the round of the lost certificate never ends")]
-fn known_limit_a_quorum_goes_on_without_the_last_holder_of_a_prepared_block() {
-    let (mut network, open, _) = with_a_keyless_last_holder();
-    assert!(reaches(&mut network, open), "the round of the lost certificate never ends");
 }
 
 /// Validator 0 is dead, and validator 3 has started with an empty disk.

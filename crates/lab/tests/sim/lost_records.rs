@@ -69,8 +69,8 @@ fn a_node_that_has_lost_its_keys_repeats_the_votes_in_its_record() {
 
 /// The story of seed 62043466. The wiped node cannot skip the round in which it signed commit. The
 /// standby has prepared there but lacks the block, and its last holder cannot prove itself to peers.
-/// Returns the open height and that holder, too.
-pub fn with_a_keyless_last_holder() -> (Simulation, Height, usize) {
+#[test]
+fn a_quorum_takes_a_prepared_block_from_its_last_holder_though_that_has_no_keys() {
     let (absent, wiped, holder, active, standby) = (0, 1, 2, 3, 4);
     let mut network = Simulation::found(Seed(1), Setup { outliers: false, ..setup(4) });
     network.add_standby(active);
@@ -93,13 +93,7 @@ pub fn with_a_keyless_last_holder() -> (Simulation, Height, usize) {
     network.heal();
     network.start([wiped, holder, standby]);
     network.resume_once_held_back(wiped);
-    (network, open, holder)
-}
-
-#[test]
-fn a_halt_for_a_block_whose_last_holder_has_no_keys_ends_when_they_are_back() {
-    let (mut network, open, holder) = with_a_keyless_last_holder();
-    network.run_while(seconds(20), |network| network.height() < open);
+    network.run_until(open);
 
     network.return_keys(holder);
     network.run_until(open + 2);

@@ -199,6 +199,9 @@ impl Blocks {
             None => Want::Block(hash, lacking),
             Some(_) => Want::Batches(missing.iter().map(|named| named.hash).collect()),
         };
+        if cx.turns_to_guests() {
+            cx.fx.send(crate::To::Guests, Consensus::Want(want.clone()));
+        }
         cx.fx.send(to(source?), Consensus::Want(want));
         cx.fx.event(Event::Pulled(count));
         self.pulled_lanes.extend(missing.iter().map(|named| named.lane));

@@ -111,8 +111,17 @@ struct Context {
 }
 
 impl Context {
+    fn has_stalled(&self) -> bool {
+        self.fx.now >= self.peers.opened + stall_after(self.pacemaker.block)
+    }
+
+    /// A validator that has lost its keys is a guest, and may be the last holder of a prepared block.
+    fn turns_to_guests(&self) -> bool {
+        self.has_stalled() && self.core.is_voting()
+    }
+
     fn watch_for_lost_time(&mut self) {
-        if self.fx.now >= self.peers.opened + stall_after(self.pacemaker.block) {
+        if self.has_stalled() {
             self.time_lag.note_stall();
         }
     }

@@ -59,7 +59,27 @@ impl Replica {
             (Peer::Guest(_), Consensus::Vote(vote)) => {
                 self.cx.peers.saw_vote(from, vote.statement.height, now);
             }
-            (Peer::Guest(_), _) => {}
+            (Peer::Guest(_), message) => self.receive_repair_from_guest(from, message),
+        }
+    }
+
+    /// Takes only what a quorum has signed, or what this node awaits by its hash.
+    fn receive_repair_from_guest(&mut self, from: Peer, message: Consensus) {
+        let Some(rounds) = self.rounds.as_mut().filter(|_| self.cx.turns_to_guests()) else {
+            return;
+        };
+        match message {
+            Consensus::Certificate(held) if rounds.vote_set.lacks_certificate(&held.statement) => {
+                self.check(Some(from), Unchecked::Certificate(held));
+            }
+            Consensus::Block(block) if rounds.blocks.is_wanted(&block.header.hash()) => {
+                let (hash, open) = (block.header.hash(), rounds.vote_set.height);
+                rounds.blocks.add_pulled(hash, block, open, &mut self.cx);
+            }
+            Consensus::Batch(batch) if batch.is_usable_in(rounds.vote_set.committee.version) => {
+                self.cx.batch_store.fill(&batch, self.cx.limits);
+            }
+            _ => {}
         }
     }
 

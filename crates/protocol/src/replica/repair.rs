@@ -67,6 +67,9 @@ impl Repair {
         };
         if repeats {
             self.served.clear();
+            if cx.turns_to_guests() {
+                cx.fx.send(To::Guests, want_certificates(rounds));
+            }
         }
         repeats
     }
@@ -79,13 +82,8 @@ impl Repair {
         likely.retain(|id| cx.peers.validator(*id).is_some());
         let likely = ahead.or_else(|| likely.get(turn as usize % likely.len().max(1)).copied());
         let peer = likely.filter(|_| self.asked % 2 == 1).or_else(|| cx.peers.in_turn(turn));
-        let want = Want::Certificates {
-            height: rounds.vote_set.height,
-            prepared: rounds.vote_set.certificates.prepared().map(|(round, _)| round).collect(),
-            skipped: rounds.vote_set.certificates.skipped().collect(),
-        };
         if let Some(peer) = peer {
-            cx.fx.send(to(peer), Consensus::Want(want));
+            cx.fx.send(to(peer), want_certificates(rounds));
         }
     }
 
@@ -148,6 +146,14 @@ impl Repair {
             cx.fx.send(to(asker), Consensus::Batch(batch));
         }
     }
+}
+
+fn want_certificates(Rounds { vote_set, .. }: &Rounds) -> Consensus {
+    Consensus::Want(Want::Certificates {
+        height: vote_set.height,
+        prepared: vote_set.certificates.prepared().map(|(round, _)| round).collect(),
+        skipped: vote_set.certificates.skipped().collect(),
+    })
 }
 
 pub fn send_certificates(
