@@ -41,6 +41,8 @@ pub struct Contact {
     pub condition: Option<Condition>,
 }
 
+pub type Standbys = BTreeMap<ValidatorId, BTreeSet<PeerAddress>>;
+
 #[derive(Debug, Default)]
 pub struct Board {
     /// From the mesh.
@@ -49,6 +51,8 @@ pub struct Board {
     pub keyless: Mutex<BTreeSet<ValidatorId>>,
     /// From the mesh, when they have changed: the announced addresses, to keep for the next start.
     pub learned: Mutex<Option<BTreeMap<ValidatorId, PeerAddress>>>,
+    /// From the mesh: where nodes were last seen that say they lack a member's keys, as its standbys do.
+    pub standbys: Mutex<Standbys>,
     /// To the mesh: what keeps this node from voting.
     pub trouble: Mutex<Option<Absence>>,
     /// To the mesh: whether it cannot sign with a key that its validator has registered.

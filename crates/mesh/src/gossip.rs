@@ -14,10 +14,10 @@ use super::fault::Fault;
 use super::frame::Signal;
 use super::identity::Proof;
 use super::identity::Prover;
-use super::limits::{ASK_TICKS, SIGNATURE_COST_BYTES, verifying_cost_bytes};
+use super::limits::{ASK_TICKS, MAX_INSTANCES, SIGNATURE_COST_BYTES, verifying_cost_bytes};
 use super::link::LinkId;
 use super::signing::Purpose;
-use crate::PeerAddress;
+use crate::{PeerAddress, Standbys};
 
 /// Present on a validator that announces its address and dials those that others announce.
 pub struct Discovery {
@@ -28,6 +28,8 @@ pub struct Discovery {
     guess: Option<IpAddr>,
     pub own: Option<Announcement>,
     ticks_to_ask: u32,
+    /// Those that the node before this one had seen.
+    standbys: Standbys,
 }
 
 impl Mesh {
@@ -39,10 +41,39 @@ impl Mesh {
     ) {
         let listening = Some(self.address).filter(|address| !address.ip().is_unspecified());
         let own_address = advertise.or(listening.map(PeerAddress::from));
-        self.discovery =
-            Some(Discovery { own_address, guess: None, own: None, ticks_to_ask: ASK_TICKS });
+        self.discovery = Some(Discovery {
+            own_address,
+            guess: None,
+            own: None,
+            ticks_to_ask: ASK_TICKS,
+            standbys: Standbys::new(),
+        });
         self.directory = Directory::new(learned);
         self.retarget();
+    }
+
+    /// Also dials a missing member's `standbys`. One that has taken over together with this node knows
+    /// only this validator's former address, and has announced its own to nobody.
+    pub fn look_for(&mut self, standbys: Standbys) {
+        self.board.standbys.lock().clone_from(&standbys);
+        if let Some(discovery) = &mut self.discovery {
+            discovery.standbys = standbys;
+        }
+        self.retarget();
+    }
+
+    /// Anyone can pass for a standby, so the oldest links count first.
+    fn note_standbys(&self) {
+        let mut links = Vec::from_iter(self.links.iter().filter(|it| it.1.heard_keyless.is_some()));
+        links.sort_by_key(|(id, _)| **id);
+        let mut linked = Standbys::new();
+        for (validator, address) in links.iter().filter_map(|(_, link)| link.standby()) {
+            let addresses = linked.entry(validator).or_default();
+            addresses.extend((addresses.len() < MAX_INSTANCES).then_some(address));
+        }
+        let mut standbys = self.board.standbys.lock();
+        standbys.extend(linked);
+        standbys.retain(|id, _| self.credentials.current_keys(*id).is_some());
     }
 
     /// Gives the dialer the configured addresses, and those that members have announced.
@@ -50,7 +81,9 @@ impl Mesh {
         let is_other_member = |id: ValidatorId| {
             Some(id) != self.credentials.validator && self.credentials.current_keys(id).is_some()
         };
-        let announced = self.directory.places();
+        let standbys = self.discovery.iter().flat_map(|it| &it.standbys);
+        let standbys = standbys.flat_map(|(id, all)| all.iter().map(|address| (*id, address)));
+        let announced = standbys.chain(self.directory.places());
         let announced = announced.filter(|(id, _)| self.discovers() && is_other_member(*id));
         let announced = announced.map(|(id, address)| (address.clone(), Origin::Announced(id)));
         let configured = self.configured.iter().map(|it| (it.clone(), Origin::Configured));
@@ -134,6 +167,7 @@ impl Mesh {
             return;
         }
         self.confirm_addresses();
+        self.note_standbys();
         if !self.linked.lacks_a_validator {
             return;
         }

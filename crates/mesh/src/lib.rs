@@ -46,7 +46,7 @@ use std::{io, mem};
 
 use accepting::Backlog;
 pub use address::{AddressError, PeerAddress};
-pub use board::{Board, Condition, Contact};
+pub use board::{Board, Condition, Contact, Standbys};
 pub use counters::Counters;
 use descriptors::Descriptors;
 use dialer::{Dialer, FIRST_TARGET, Linked, TargetId};

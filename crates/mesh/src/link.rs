@@ -85,6 +85,8 @@ pub struct Greeting {
     pub order: u64,
     /// The peer's number while it is a guest. All links to one process share it.
     pub guest: u64,
+    /// On which the peer says that it listens.
+    pub port: u16,
 }
 
 impl Link {
@@ -241,6 +243,13 @@ impl Link {
         let (validator, session) = (self.heard_keyless?, self.session.as_ref()?);
         let origins = [Origin::Configured, Origin::Announced(validator)];
         origins.iter().any(|it| dialer.was_found_at(session.instance, *it)).then_some(validator)
+    }
+
+    /// The validator that the peer may become, by its own word, and where it would then be found.
+    pub fn standby(&self) -> Option<(ValidatorId, PeerAddress)> {
+        let (validator, port) = (self.heard_keyless?, self.session.as_ref()?.greeting?.port);
+        let port = if self.side == Side::Dialer { self.remote.port() } else { port };
+        Some((validator, SocketAddr::new(self.remote.ip().to_canonical(), port).into()))
     }
 
     pub fn has_proof_work(&self, credentials: &Credentials, prover: Option<&Prover>) -> bool {

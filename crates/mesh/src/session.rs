@@ -223,7 +223,7 @@ impl Mesh {
             .as_mut()
             .ok_or(Fault::OutOfTurn)?;
         (session.instance, session.identity) = (instance, identity);
-        session.greeting = Some(Greeting { order: self.hellos, guest });
+        session.greeting = Some(Greeting { order: self.hellos, guest, port: hello.port });
         session.loaders.note_peer(hello.is_loading);
         let peer = session.identity.validator().map_or(Peer::Guest(guest), Peer::Validator);
         self.give_up_calls(&called_there);

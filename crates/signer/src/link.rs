@@ -125,6 +125,9 @@ impl Reply {
     }
 }
 
+/// In the name of a key whose file is a symbolic link, this comes before the target.
+pub const LINK_TO: &str = " -> ";
+
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Listed {
     /// Where the signer keeps it.

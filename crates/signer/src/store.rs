@@ -47,7 +47,14 @@ pub trait KeyStore: Send + Sync {
     fn import_once(&self, secret: SecretKey) -> Result<KeyFile> {
         self.require_writable()?;
         let held = self.list()?.into_iter().find(|held| held.secret.public() == secret.public());
-        held.map_or_else(|| self.import(secret), Ok)
+        let Some(held) = held else { return self.import(secret) };
+        // A signer's link may lead to the imported file, and only its machine could tell.
+        let name = held.path.display().to_string();
+        anyhow::ensure!(
+            !name.contains(crate::link::LINK_TO),
+            "{name} is a link, so the signer has no copy of its own. Remove the link, and import again"
+        );
+        Ok(held)
     }
 
     /// Fails unless this process may change the keys. Another's list can be some seconds old.

@@ -491,8 +491,7 @@ fn a_signer_forgets_a_retired_key_whose_file_it_had_lost() {
 }
 
 #[test]
-#[should_panic(expected = "the signer has no copy")]
-fn known_limit_a_signers_link_to_the_imported_file_is_no_copy_of_it() {
+fn a_signers_link_to_the_imported_file_is_no_copy_of_it() {
     let sandbox = Sandbox::new();
     let _net = sandbox.stopped_network(&quick(1));
     let _signer = Signer::with_metrics(&sandbox);

@@ -85,6 +85,22 @@ fn validators_find_each_other_through_a_keyless_node_that_they_list() {
 }
 
 #[test]
+fn standbys_that_take_over_together_find_each_other() {
+    let mut nodes = vec![discovering(0, &[])];
+    nodes.push(discovering(1, &[nodes[0].address]));
+    let keyring = mem::take(&mut nodes[1].mesh.credentials.keyring);
+    nodes[1].mesh.use_new_credentials();
+    *nodes[1].mesh.board.trouble.lock() = Some(keyturn_api::Absence::NoKey);
+    run_until(&mut nodes, |nodes| !nodes[0].mesh.board.standbys.lock().is_empty());
+    let seen = nodes[0].mesh.board.standbys.lock().clone();
+    nodes[0] = discovering(0, &[]);
+    nodes[0].mesh.look_for(seen);
+    nodes[1].mesh.credentials.keyring = keyring;
+    nodes[1].mesh.use_new_credentials();
+    run_until(&mut nodes, |nodes| nodes[0].peers.contains(&validator(1)));
+}
+
+#[test]
 fn a_guest_that_is_not_listed_is_told_no_address() {
     let mut nodes = vec![discovering(0, &[])];
     let first = [nodes[0].address];

@@ -126,6 +126,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     mesh.set_uplink(config.uplink_mbit_s);
     if config.discover {
         mesh.discover(config.advertise.clone(), home.learned_addresses());
+        mesh.look_for(watch.standbys());
     }
     let inbox = Inbox::new(mesh.waker());
     let view = View { status: replica.status(), latest_attendance: replica.latest_attendance() };

@@ -13,9 +13,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use hex::FromHex;
-use keyturn_chain::Height;
+use keyturn_chain::{Height, ValidatorId};
 use keyturn_crypto::{Hash, Keyring};
 use keyturn_files::{PASSPHRASE_FILE_VARIABLE, Stamp, piped_passphrase, stamp};
+use keyturn_mesh::{PeerAddress, Standbys};
 use keyturn_protocol::Status;
 use keyturn_protocol::wiring::Waited;
 use keyturn_signer::{
@@ -43,8 +44,10 @@ pub struct RemoteKeys {
     /// Whether the signer last said that it serves another node.
     pub stands_by: bool,
     failures: Failures,
-    /// That of the file of learned addresses, when the lease was last given them.
-    addresses: Stamp,
+    /// The file of learned addresses, as it was last read.
+    addresses: (Stamp, BTreeMap<ValidatorId, PeerAddress>),
+    /// Those of other validators, which the next node must find if they take over too.
+    pub standbys: Standbys,
     /// The open height, and when this thread first saw it.
     opened: (Height, Instant),
     /// By the process before this one.
@@ -144,6 +147,7 @@ impl RemoteKeys {
             stands_by,
             failures,
             addresses,
+            standbys: Standbys::new(),
             opened: (Height::GENESIS, Instant::now()),
             waited: waited.unwrap_or_default(),
         };
@@ -175,11 +179,18 @@ impl RemoteKeys {
         if self.trouble.is_some() { Ok(()) } else { self.lease.vouch_for(keys) }
     }
 
-    fn inherit_addresses(&self) {
+    /// A validator's last address in the list is where it has voted, and any others are its standbys'.
+    fn inherit_addresses(&mut self) {
         let own = self.home.learned_addresses();
         let mut merged = own.clone();
         let left = self.lease.addresses.iter();
-        merged.extend(left.filter_map(|(id, address)| Some((*id, address.parse().ok()?))));
+        let mut last = BTreeMap::new();
+        for (id, address) in left.filter_map(|(id, address)| Some((*id, address.parse().ok()?))) {
+            if let Some(standby) = last.insert(id, address) {
+                self.standbys.entry(id).or_default().insert(standby);
+            }
+        }
+        merged.extend(last);
         if let Some(Err(error)) =
             (merged != own).then(|| self.home.write_learned_addresses(&merged))
         {
@@ -189,10 +200,13 @@ impl RemoteKeys {
 
     fn leave_addresses(&mut self) {
         let now = stamp(&self.home.addresses_path());
-        if std::mem::replace(&mut self.addresses, now) != now {
-            let learned = self.home.learned_addresses().into_iter();
-            self.lease.addresses = learned.map(|(id, address)| (id, address.to_string())).collect();
+        if self.addresses.0 != now {
+            self.addresses = (now, self.home.learned_addresses());
         }
+        let standbys =
+            self.standbys.iter().flat_map(|(id, all)| all.iter().map(move |it| (id, it)));
+        let all = standbys.chain(&self.addresses.1);
+        self.lease.addresses = all.map(|(id, address)| (*id, address.to_string())).collect();
     }
 
     /// Renews the lease, and says whether the replica must be given the keys anew: since they have

@@ -1,5 +1,6 @@
 //! The signer's process: a thread for each connection, around the keys, the guard and the lease.
 
+mod addresses;
 mod metrics;
 mod watch;
 
@@ -23,7 +24,7 @@ use crate::arbiter::{Arbiter, Claim, ConnectionId, LEASE, Served, Verdict};
 use crate::faults::Faults;
 use crate::fingerprints::{Fingerprints, RESTORE, last_served, note_served, served_path};
 use crate::guard::Guard;
-use crate::link::{self, Addresses, Doubts, KEPT_PADDING, Link, Listed, Reply, Request};
+use crate::link::{self, Addresses, Doubts, KEPT_PADDING, LINK_TO, Link, Listed, Reply, Request};
 use crate::mirror::Mirrored;
 use crate::refusal::Reason;
 use crate::store::store_of_signer;
@@ -111,7 +112,7 @@ impl Server {
             faults: Mutex::default(),
             store: store.into(),
             arbiter: arbiter.into(),
-            addresses: Mutex::default(),
+            addresses: addresses::stored(dir).into(),
             started: Instant::now(),
             strangers: Mutex::default(),
             metrics: Arc::new(Metrics::new()),
@@ -150,6 +151,8 @@ impl Server {
     pub fn serve(self, listener: &TcpListener) -> Result<std::convert::Infallible> {
         let (server, tls) = (Arc::new(self), link::tls()?);
         server.start_watching()?;
+        let keeper = server.clone();
+        thread::Builder::new().spawn(move || keeper.keep_addresses())?;
         tracing::info!(address = %listener.local_addr()?, keys = server.keys.read().len(), "signing");
         for id in 0.. {
             let accepted = listener.accept().and_then(|(socket, from)| {
@@ -391,8 +394,9 @@ impl Server {
 }
 
 fn listed(key: &KeyFile) -> Listed {
+    let link = std::fs::read_link(&key.path).map(|to| format!("{LINK_TO}{}", to.display()));
     Listed {
-        name: key.path.display().to_string(),
+        name: format!("{}{}", key.path.display(), link.unwrap_or_default()),
         number: key.number,
         key: key.secret.public().clone(),
     }

@@ -126,6 +126,10 @@ impl Watch {
         self.remote.as_ref().map(|remote| remote.waited).unwrap_or_default()
     }
 
+    pub fn standbys(&self) -> keyturn_mesh::Standbys {
+        self.remote.as_ref().map(|remote| remote.standbys.clone()).unwrap_or_default()
+    }
+
     pub fn lease_term(&self) -> Option<LeaseTerm> {
         self.remote.as_ref().map(|remote| remote.term.clone())
     }
@@ -236,6 +240,7 @@ impl Watch {
             let status = view.borrow().status.clone();
             let (has_changed, errors) = match &mut self.remote {
                 Some(remote) => {
+                    remote.standbys.clone_from(&node.board.standbys.lock());
                     (remote.look(&status, reload.in_force(), &self.is_stopping)?, Vec::new())
                 }
                 None => self.files.scan(Instant::now()),

@@ -1,0 +1,12 @@
+# Restarted peers let a left machine take a vacant seat
+
+**Found by** a fixer of the signing records, who argued that it had no fix. A second reader showed that the peers had heard the successor, and had only forgotten it.
+
+**Cause.** While a seat is vacant, only a later vote by its keys tells a left machine that it was left. Peers kept those in memory.
+
+**Fix.** A node stores the latest vote of each member whose seat is vacant, in `peers.votes`. One vote of each process is enough, so it writes only after a member's new link or a pause in its votes, and at most every third block. A write with every block would cost 500 KB for 150 lattice keys.
+This holds before version 5 too. A network whose seats all have ids writes nothing.
+
+**What is left.** The peers that answer may never have heard the successor, or may have lost their disks. That is [the case with no fix](../rollbacks-with-no-trace.md).
+
+**Test.** `a_left_machine_does_not_take_a_vacant_seat_after_its_peers_have_restarted`.
