@@ -216,6 +216,20 @@ fn the_next_node_is_given_the_addresses_that_the_last_had_learned() {
 }
 
 #[test]
+fn the_addresses_that_a_node_has_left_are_there_for_the_signers_next_start() {
+    let signer = Running::new();
+    let mut active = signer.lease();
+    take(&mut active);
+    active.addresses = vec![(ValidatorId(2), "birch.example:7600".to_owned())];
+    active.renew(VOTING).unwrap();
+    let started = std::time::Instant::now();
+    while crate::server::addresses::stored(signer.0.path()) != active.addresses {
+        assert!(started.elapsed() < Duration::from_secs(60), "they are only in memory");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
 fn a_takeover_makes_no_new_file_which_a_full_disk_would_refuse() {
     let dir = TempDir::new().unwrap();
     note_served(dir.path(), served(1)).unwrap();

@@ -1,6 +1,6 @@
 //! The signer's process: a thread for each connection, around the keys, the guard and the lease.
 
-mod addresses;
+pub(crate) mod addresses;
 mod metrics;
 mod watch;
 

@@ -15,7 +15,7 @@ use keyturn_verdict::SeatIds;
 use super::SigningRecord;
 use crate::frame::Preamble;
 use crate::label::FileId;
-use crate::{Coverage, Found, Label};
+use crate::{Coverage, Found, Label, ValueFile};
 
 /// A record on its way to another disk.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -28,6 +28,11 @@ struct Parcel {
 
 fn preamble() -> Preamble {
     Preamble::new(*b"sigp", Hash::default())
+}
+
+/// The void record names the parcel in place of a key, so it speaks for none. Any start changes its label.
+fn label_after_sending(parcel: &[u8]) -> Label {
+    Label { fresh_keys: vec![Hash::raw(parcel)], ..Label::default() }
 }
 
 fn refusal<T>(data: &Path, cause: &str) -> io::Result<T> {
@@ -57,24 +62,35 @@ impl SigningRecord {
         Self::require_telling_disk(data)?;
         let path = Self::path(data);
         if !path.exists() {
-            Self::make_void(data)?;
+            Self::make_void(data, &Label::default())?;
         }
         Ok(Hash::raw(&encode(&(FileId::of(&path)?, fs_err::read(&path)?))))
     }
 
     /// Makes an intact record void, and writes it to `out` as a parcel that only the place `to` takes.
+    /// A repeat writes the same parcel, until the void record is next opened.
     pub fn send(data: &Path, to: Hash, out: &mut impl io::Write) -> io::Result<()> {
         let Found { recovered: Recovered { records, lost, ids, .. }, label, is_copy } =
             Self::read(data)?.0;
+        // It is of another kind than a parcel, since it is written while the record is still intact.
+        let kept =
+            ValueFile::new(data.join("signing.sent"), Preamble::new(*b"sigk", Hash::default()));
+        let is_repeat = |(place, parcel): &(Hash, Vec<u8>)| {
+            *place == to && label.as_ref() == Some(&label_after_sending(parcel))
+        };
+        if let Some((_, parcel)) = Some(kept.read_or_default()?).filter(is_repeat) {
+            return out.write_all(&parcel);
+        }
         let Some(label) = label.filter(|it| !(lost || is_copy || it.coverage.is_unknown())) else {
             return refusal(data, "is not intact, so it has nothing to hand on");
         };
         let mut parcel = preamble().to_bytes();
         preamble().framing().push(&mut parcel, 0, &Parcel { to, label, records, ids })?;
+        kept.write(&(to, parcel.clone()))?;
         // A full disk so fails while the record is intact. Nobody takes a parcel that lacks its last byte.
         let (most, last) = parcel.split_at(parcel.len() - 1);
         out.write_all(most)?;
-        Self::make_void(data)?;
+        Self::make_void(data, &label_after_sending(&parcel))?;
         out.write_all(last)
     }
 
@@ -104,9 +120,9 @@ impl SigningRecord {
         Self::create(data, &sent, &label).map(drop)
     }
 
-    fn make_void(data: &Path) -> io::Result<()> {
+    fn make_void(data: &Path, label: &Label) -> io::Result<()> {
         let lost = Recovered { lost: true, ..Recovered::default() };
         // Release 0.4.0 trusts a lost and empty record of any other coverage at the first block.
-        Self::create(data, &lost, &Label { coverage: Coverage::All, ..Label::default() }).map(drop)
+        Self::create(data, &lost, &Label { coverage: Coverage::All, ..label.clone() }).map(drop)
     }
 }

@@ -326,6 +326,15 @@ fn a_record_stays_intact_if_there_is_no_room_to_send_it() {
 }
 
 #[test]
+fn a_sent_record_can_be_sent_again_to_its_place_until_the_old_node_starts() {
+    let (old, place) = (with_a_vote(), Hash([1; 32]));
+    let parcel = send(old.path(), place).unwrap();
+    assert_eq!(send(old.path(), place).unwrap(), parcel);
+    assert!(reopen(old.path()).lost);
+    assert!(send(old.path(), place).is_err());
+}
+
+#[test]
 fn a_record_that_is_sent_is_intact_in_one_place_and_only_once() {
     let old = with_a_vote();
     let id = SigningRecord::find(old.path()).unwrap().recovered.ids.unwrap().current();
@@ -333,7 +342,7 @@ fn a_record_that_is_sent_is_intact_in_one_place_and_only_once() {
     let place = SigningRecord::place(new.path()).unwrap();
     assert!(send(other.path(), place).is_err(), "a copy has nothing to send");
     let parcel = send(old.path(), place).unwrap();
-    assert!(send(old.path(), place).is_err());
+    assert!(send(old.path(), SigningRecord::place(other.path()).unwrap()).is_err());
     assert!(SigningRecord::receive(new.path(), &parcel[..parcel.len() - 1]).is_err());
     SigningRecord::receive(new.path(), &parcel).unwrap();
     for data in [&old, &new, &other] {
