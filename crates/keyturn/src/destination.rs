@@ -295,6 +295,8 @@ fn protected(real: &Path) -> Option<String> {
         "the passphrase"
     } else if head.starts_with("SQLite format 3") {
         "a database, as a token keeps its keys in"
+    } else if head.starts_with("keyturn\nsigp") {
+        "a signing record that was sent"
     } else if head.starts_with("KTANCHOR") {
         "a trust anchor"
     } else if is_json && head.contains("\"keyturn-account\"") {

@@ -87,7 +87,9 @@ impl Command {
                 let destination = Destination::new(&out)?;
                 let mut parcel = destination.start()?;
                 keeper.with_record(|data| SigningRecord::send(data, to, &mut parcel))?;
-                parcel.finish().map_err(|it| it.context("the record is void, and was not sent"))?;
+                parcel.finish().map_err(|it| {
+                    it.context("the record is void here; repeat the command before a start")
+                })?;
                 let text = "The record is void here. Give the file to `record receive`";
                 return Ok(Report::new(&json!({"out": out.display().to_string()}), text));
             }

@@ -79,6 +79,8 @@ fn a_needed_validator_whose_record_is_sent_votes_by_itself_and_its_old_home_does
     let send = format!("record send --home old0 --to {}", expected["code"].as_str().unwrap());
     sandbox.fails("usage", &format!("{send}0 --out sent"));
     sandbox.fails("bad_input", &format!("{send} --out old0/config.toml/sent"));
+    sandbox.ok(&format!("{send} --out mislaid"));
+    sandbox.fails("bad_input", &format!("{send} --out mislaid"));
     sandbox.ok(&format!("{send} --out sent"));
     sandbox.fails("refused", "record receive --home old0 sent");
     sandbox.ok("record receive --home net/node0 sent");
