@@ -47,6 +47,8 @@ pub enum Task {
         block: Arc<Block>,
         batches: Vec<Arc<Batch>>,
         certificate: Arc<Verified<Certificate>>,
+        /// Peers' votes to store in place of the last such, for this node's next start.
+        votes: Option<Vec<keyturn_chain::Vote>>,
     },
     /// The peer claims to have committed this height: fetch from it if that is past the tip.
     PeerAt(Peer, Height),
@@ -55,8 +57,6 @@ pub enum Task {
     /// lifts the limit.
     FetchUpTo(Option<Height>),
     FetchFor(Purpose),
-    /// Store these votes of peers in place of the last such, for this node's next start.
-    KeepVotes(Vec<keyturn_chain::Vote>),
 }
 
 impl Task {
@@ -144,7 +144,7 @@ pub enum Done {
     Decided(keyturn_chain::Checkpoint),
     /// This process took no part in the tip's block, whose certificate has this vote of its validator.
     CertifiedVote(keyturn_chain::Vote),
-    /// Those of the last [`Task::KeepVotes`] before this start.
+    /// The peers' votes that a [`Task::Commit`] had stored before this start.
     KeptVotes(Vec<keyturn_chain::Vote>),
     /// Sync has stored the header of the open height with this certificate, and has no body for it.
     Certified(Arc<Verified<Certificate>>),

@@ -130,7 +130,13 @@ impl Node {
         let vote = Vote::sign(&network, committee, statement, ValidatorId(0), &signer);
         let certificate = Certificate { statement, signers: vec![(vote.signer, vote.signatures)] };
         let certificate = Schedule::new(&self.genesis).unwrap().verify(certificate).unwrap();
-        self.perform(Task::Commit { block, batches, certificate: Arc::new(certificate) }).unwrap();
+        self.perform(Task::Commit {
+            block,
+            batches,
+            certificate: Arc::new(certificate),
+            votes: None,
+        })
+        .unwrap();
         self.run_jobs();
     }
 }

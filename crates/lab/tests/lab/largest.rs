@@ -79,7 +79,7 @@ fn commit(genesis: &Genesis, store: ChainStore, batch: Batch, signers: &[Signer]
     };
     let certificate = Certificate { statement, signers: (0..).zip(signers).map(entry).collect() };
     let certificate = Arc::new(Schedule::new(genesis).unwrap().verify(certificate).unwrap());
-    perform(&mut executor, Task::Commit { block, batches, certificate });
+    perform(&mut executor, Task::Commit { block, batches, certificate, votes: None });
 }
 
 #[tokio::test]

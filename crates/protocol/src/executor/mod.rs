@@ -241,7 +241,7 @@ impl Executor {
             Task::Execute { block, batches, is_prepared } => {
                 self.queue(block.header.height, Work::Execute { block, batches, is_prepared }, out);
             }
-            Task::Commit { block, batches, certificate } => {
+            Task::Commit { block, batches, certificate, votes } => {
                 self.hand_out_slices(out);
                 match self.commit(now, &block, &batches, certificate) {
                     // Its header is stored, so sync applies the block once peers have mended that.
@@ -251,11 +251,11 @@ impl Executor {
                     committed => committed?,
                 }
                 self.announce(&block.batches, out)?;
+                votes.map_or(Ok(()), |votes| self.chain.storage.keep_peer_votes(votes))?;
             }
             Task::PeerAt(peer, height) => self.fetcher.peer_at(peer, height),
             Task::PeerGone(peer) => self.fetcher.peer_gone(peer),
             Task::FetchUpTo(last) => self.fetcher.last_to_fetch = last,
-            Task::KeepVotes(votes) => self.chain.storage.keep_peer_votes(votes)?,
             Task::FetchFor(purpose) => self.fetcher.purpose = purpose,
         }
         Ok(())
@@ -280,8 +280,12 @@ impl Executor {
                 return Err(Stop::Diverged(height, Mismatch::Header("hash")));
             }
             Err(Unexecuted::AwaitsIndex) => {
-                let task =
-                    Task::Commit { block: block.clone(), batches: batches.to_vec(), certificate };
+                let task = Task::Commit {
+                    block: block.clone(),
+                    batches: batches.to_vec(),
+                    certificate,
+                    votes: None,
+                };
                 self.deferred = Some((now.monotonic + COMMIT_PAUSE, task));
                 return Ok(());
             }
@@ -333,9 +337,7 @@ impl Executor {
         if self.applied_state.height() <= self.announced || is_starting {
             return Ok(());
         }
-        if self.announced.is_none() {
-            out(Output::Done(Done::KeptVotes(self.chain.storage.peer_votes())));
-        }
+        let is_first = self.announced.is_none();
         self.announced = self.applied_state.height();
         let mut rekeyed = BTreeSet::new();
         let key_changes = &mut self.executions.pre_verifier.key_changes;
@@ -365,6 +367,9 @@ impl Executor {
                 succession,
                 rekeyed,
             };
+            if is_first {
+                out(Output::Done(Done::KeptVotes(self.chain.storage.peer_votes())));
+            }
             out(Output::Done(Done::Advanced(Arc::new(tip))));
             tracing::trace!(height = height.0, "advanced");
             let max_block_bytes = state.governance().block_settings().max_block_bytes;

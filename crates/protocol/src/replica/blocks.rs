@@ -354,7 +354,12 @@ impl Blocks {
             && let Some((block, batches)) = self.gather(hash, None, vote_set, cx)
         {
             self.committing = true;
-            cx.fx.task(Task::Commit { block, batches, certificate: certificate.clone() });
+            cx.fx.task(Task::Commit {
+                block,
+                batches,
+                certificate: certificate.clone(),
+                votes: None,
+            });
         }
     }
 }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use keyturn_chain::{Height, ValidatorId, Vote};
+use keyturn_chain::{Committee, Height, ValidatorId, Vote};
 use keyturn_consensus::SILENT_HEIGHTS;
 
 use crate::Tip;
@@ -39,10 +39,14 @@ impl LastVotes {
         *from = height.max(*from);
     }
 
-    /// Forgets the validators that have left, and returns the votes to store, if that is due.
-    pub fn advance(&mut self, tip: &Tip) -> Option<Vec<Vote>> {
-        let committee = tip.schedule.committee_at(tip.height.next());
+    /// Forgets the validators that have left.
+    pub fn advance(&mut self, committee: &Committee) {
         self.votes.retain(|signer, _| committee.member(*signer).is_some());
+    }
+
+    /// The votes to store with the block after `tip`, if that is due.
+    pub fn take_due(&mut self, tip: &Tip) -> Option<Vec<Vote>> {
+        let committee = tip.schedule.committee_at(tip.height.next());
         let is_vacant = |id| committee.member(id).is_some() && tip.seats.occupant(id).is_none();
         self.unstored_from.retain(|id, _| is_vacant(*id));
         let has_voted = |id: &ValidatorId, from: &mut Height| {

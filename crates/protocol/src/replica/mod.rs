@@ -392,7 +392,17 @@ impl Replica {
         if self.cx.fx.now >= self.cx.peers.opened + self.cx.pacemaker.block * BACKLOG_BLOCK_TIMES {
             self.look_for_backlog(None);
         }
+        self.keep_votes();
         std::mem::take(&mut self.cx.fx.ready)
+    }
+
+    /// Peers' votes are stored together with a block.
+    fn keep_votes(&mut self) {
+        for task in &mut self.cx.fx.ready.tasks {
+            if let (Task::Commit { votes, .. }, Some(rounds)) = (task, &self.rounds) {
+                *votes = self.last_votes.take_due(&rounds.tip);
+            }
+        }
     }
 
     /// For a process that an earlier one has restarted into.

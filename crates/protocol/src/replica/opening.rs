@@ -17,7 +17,7 @@ use super::tuning::{
 };
 use super::{Context, Replica};
 use crate::broadcast::Neighbour;
-use crate::{Peer, Record, Task, Tip, To};
+use crate::{Peer, Record, Tip, To};
 
 impl Replica {
     /// Opens the height after `tip`.
@@ -53,9 +53,7 @@ impl Replica {
             self.suspects.convict().for_each(|lane| cx.convict(lane));
         }
         cx.health.advance(open, committee);
-        if let Some(votes) = self.last_votes.advance(&tip) {
-            cx.fx.task(Task::KeepVotes(votes));
-        }
+        self.last_votes.advance(committee);
         cx.recent_votes.advance(open, committee.first_height);
         if blocks > 1 || !cx.core.is_voting() || cx.sources.is_behind() {
             cx.health.excuse_lanes();

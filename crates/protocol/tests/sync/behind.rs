@@ -50,7 +50,12 @@ fn a_node_that_is_behind_trusts_a_quorum_with_signatures_but_never_a_leader() {
     let dones = voter(&network, 1).perform(proposal);
     assert_eq!(crate::waste::verdict(&dones), Some(Verdict::Invalid));
 
-    late.perform(Task::Commit { certificate: network.certify(&block), block, batches });
+    late.perform(Task::Commit {
+        certificate: network.certify(&block),
+        block,
+        batches,
+        votes: None,
+    });
     assert_eq!(late.committed[0].body.transfers.len(), 3000);
 }
 

@@ -35,7 +35,7 @@ fn another_node_executes_and_commits_a_built_block() {
     assert_eq!(voter.height(), Some(Height::GENESIS));
 
     let (certificate, hash) = (network.certify(&block), block.header.hash());
-    voter.perform(Task::Commit { block, batches, certificate: certificate.clone() });
+    voter.perform(Task::Commit { block, batches, certificate: certificate.clone(), votes: None });
     assert_eq!((voter.tip().height, voter.tip().hash), (Height(1), hash));
     assert_eq!(voter.committed[0].body.transfers.len(), 5);
     assert_eq!(voter.committed[0].certificate, Some(certificate));
@@ -50,7 +50,12 @@ fn a_speculation_changes_no_verdict_whether_it_guessed_right_or_wrong() {
         let (mut voter, height) = (twin(&network, settings()), Height(1));
         voter.perform(Task::Speculate { height, round: Round(round), batches: guessed.to_vec() });
         let certificate = network.certify(&block);
-        voter.perform(Task::Commit { block: block.clone(), batches: batches.clone(), certificate });
+        voter.perform(Task::Commit {
+            block: block.clone(),
+            batches: batches.clone(),
+            certificate,
+            votes: None,
+        });
         assert_eq!(voter.tip().hash, block.header.hash());
         assert_eq!(voter.committed[0].body.contents(), block.contents);
     }

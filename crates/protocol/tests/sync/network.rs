@@ -152,7 +152,7 @@ impl Network {
     pub fn decide(&mut self, batch: Arc<Batch>) -> Task {
         let batches = vec![batch];
         let block = self.build(&batches);
-        Task::Commit { certificate: self.certify(&block), block, batches }
+        Task::Commit { certificate: self.certify(&block), block, batches, votes: None }
     }
 
     /// Commits a block, with the readiness statements that are due if it has no other controls.

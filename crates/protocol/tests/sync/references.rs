@@ -61,7 +61,7 @@ fn block_with_a_repeat() -> [Task; 2] {
     let block = network.build(&batches);
     assert_eq!((block.batches.len(), block.contents.transfers.size), (1, 1));
     let vote = Task::Execute { block: block.clone(), batches: batches.clone(), is_prepared: false };
-    [vote, Task::Commit { certificate: network.certify(&block), block, batches }]
+    [vote, Task::Commit { certificate: network.certify(&block), block, batches, votes: None }]
 }
 
 /// Gives the node `task` and a second, and returns the verdicts that it reaches.

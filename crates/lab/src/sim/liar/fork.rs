@@ -73,7 +73,7 @@ impl Fork {
         });
         let certificate = Certificate { statement, signers: signers.collect() };
         let certificate = Arc::new(tip.schedule.verify(certificate).expect("all have signed"));
-        self.perform(Some(Task::Commit { block, batches: Vec::new(), certificate }));
+        self.perform(Some(Task::Commit { block, batches: Vec::new(), certificate, votes: None }));
         Some(())
     }
 }
