@@ -6,12 +6,12 @@
 gets the vote from its signer but not the block. The other loses its keys, so it cannot prove itself on new links, and peers take nothing of a round from it.
 A peer shows the wiped node its commit, so it cannot skip that round. Nobody else has the block, so the prepare certificate cannot form again.
 
-**Verdict.** Only two of four validators have both their keys and their votes, so P5 promises nothing. It is one of [the halts](../forgetting-votes.md#halts-that-have-no-fix)
-in which skipping could fork the chain, and it ends when the keys are back. The wiped node now also waits for its operator before it gets that far.
-Taking blocks and certificates from guests would end it sooner, since both can be verified. That was not built: it opens a round's repair to strangers.
+**A wrong verdict.** We first counted this among the halts that protect the chain. But nothing needs to be skipped: the certificate and the block exist, and both can be verified. A tester of the known limits then showed the halt with a keyed quorum.
 
-**Test.** `a_halt_for_a_block_whose_last_holder_has_no_keys_ends_when_they_are_back`. The seed itself takes another course since the rules for restarts changed.
+**Fix.** In a stall, a voter also asks its guests for certificates, blocks and batches. It takes only a certificate that it lacks, and what it awaits by its hash. The holder's side is unchanged, since it already answered validators.
+
+**Cost.** In a halt, a stranger can have false certificates verified, within a guest's rate and until its link is closed for that. A guest's single votes still do not count, so this does not help if no certificate is left.
+
+**Test.** `a_quorum_takes_a_prepared_block_from_its_last_holder_though_that_has_no_keys`.
 
 **The judge** had been given an excuse for any round with a preparer that has lost its keys. That was wider than this halt, and did not even cover this seed. It is removed.
-
-**Expected to fail:** `known_limit_a_quorum_goes_on_without_the_last_holder_of_a_prepared_block`.

@@ -20,6 +20,5 @@ that it had loaded, so a rekey gave the account keys whose file had gone since.
 
 **Cost.** `Wallet.add` opens every key file again, which takes one key derivation for each under a passphrase.
 
-**What is left.** If a signer's own key file is a link to the imported one, the import still succeeds
-(`known_limit_a_signers_link_to_the_imported_file_is_no_copy_of_it`). Only the signer can see that link. Sending it every import would let it refuse, but
-an older signer would then store each repeat as a further key.
+**A signer's link.** The import also succeeded if the signer's own key file was a link to the imported one. Only the signer can see that, so it now shows a link in the key's name, and an import of that key is refused
+(`a_signers_link_to_the_imported_file_is_no_copy_of_it`). Sending it every import would have had an older signer store each repeat as a further key. A signer of 0.4.0 shows no links, and nobody notices an import of the signer's very file.

@@ -10,3 +10,5 @@ This holds before version 5 too. A network whose seats all have ids writes nothi
 **What is left.** The peers that answer may never have heard the successor, or may have lost their disks. That is [the case with no fix](../rollbacks-with-no-trace.md).
 
 **Test.** `a_left_machine_does_not_take_a_vacant_seat_after_its_peers_have_restarted`.
+
+**A first version** gave the write a task of its own. That shifted the simulator's draws, and four stories of attendance, pulls and waits then missed their limits on their one seed. They pass again now that the votes travel with the commit, but they seem to hold only narrowly.

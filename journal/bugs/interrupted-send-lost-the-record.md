@@ -1,0 +1,9 @@
+# An interrupted `record send` lost the record
+
+**Found by** a tester of the operator's tools. After Ctrl-C or a failed sync there was no file, the old record was void, and the chain stayed halted. A second send to one `--out` also replaced the first record.
+
+**Cause.** The record must be void before the file is whole, and the command's memory then had the only copy.
+
+**Fix.** The parcel is first stored in `signing.sent`, and the void record names its hash. A repeat with the same code writes it again. Any start of the old node ends that, since it could be resumed and vote. No output replaces a sent record.
+
+**Test.** `a_sent_record_can_be_sent_again_to_its_place_until_the_old_node_starts`.
