@@ -337,7 +337,7 @@ impl Executor {
         if self.applied_state.height() <= self.announced || is_starting {
             return Ok(());
         }
-        let is_first = self.announced.is_none();
+        let kept = self.announced.is_none().then(|| self.chain.storage.peer_votes());
         self.announced = self.applied_state.height();
         let mut rekeyed = BTreeSet::new();
         let key_changes = &mut self.executions.pre_verifier.key_changes;
@@ -367,8 +367,8 @@ impl Executor {
                 succession,
                 rekeyed,
             };
-            if is_first {
-                out(Output::Done(Done::KeptVotes(self.chain.storage.peer_votes())));
+            if let Some(votes) = kept.filter(|votes| !votes.is_empty()) {
+                out(Output::Done(Done::KeptVotes(votes)));
             }
             out(Output::Done(Done::Advanced(Arc::new(tip))));
             tracing::trace!(height = height.0, "advanced");

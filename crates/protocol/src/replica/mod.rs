@@ -117,7 +117,7 @@ impl Context {
 
     /// A validator that has lost its keys is a guest, and may be the last holder of a prepared block.
     fn turns_to_guests(&self) -> bool {
-        self.has_stalled() && self.core.is_voting()
+        self.has_stalled() && self.core.is_voting() && self.peers.has_guests()
     }
 
     fn watch_for_lost_time(&mut self) {

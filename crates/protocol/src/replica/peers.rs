@@ -82,6 +82,10 @@ impl Peers {
         })
     }
 
+    pub fn has_guests(&self) -> bool {
+        self.links.range(Peer::Guest(0)..).next().is_some()
+    }
+
     /// The validators that voted a moment ago, with their round trips.
     pub fn live(&self, open: Height) -> impl Iterator<Item = (ValidatorId, Duration)> {
         let live =
