@@ -45,3 +45,9 @@ def bank(network, tmp_path):
 def shop(network):
     """The id of the account `test:1`."""
     return Wallet.load_test(network.directory / "net", 1).account
+
+
+@pytest.fixture
+def no_index(monkeypatch):
+    """Leaves a dated reference to the chain, as a program does that signs for itself."""
+    monkeypatch.setattr("keyturn.names.UsedNames.require_unused", lambda *_: None)

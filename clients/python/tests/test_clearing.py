@@ -128,6 +128,7 @@ def test_an_issuer_funds_suspends_and_redeems(network, client, issuer, dollars, 
         deceived.assets()
 
 
+@pytest.mark.usefixtures("no_index")
 def test_a_hold_ends_once_and_only_its_acceptance_verifies_as_paid(network, client, bank, tmp_path):
     shop = Wallet.create(tmp_path / "shop", "classical", dated=True)
     client.open(bank, shop.directory, 1, "OPEN")

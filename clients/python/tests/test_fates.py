@@ -133,6 +133,7 @@ def test_all_calls_agree_on_payments_under_the_floor_beside_others_holds(
         pruning.pay(dated, *unpaid)
 
 
+@pytest.mark.usefixtures("no_index")
 def test_a_rival_with_another_time_ends_the_call_though_other_nodes_are_busy(tmp_path):
     with LocalNetwork(
         tmp_path, "--validators=1", version=5, window_blocks=3000
@@ -347,12 +348,32 @@ def test_a_dated_account_pays_with_no_time_once_a_set_back_has_left_it_none(
     assert sort(locked, intents) == ({}, intents)
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True)
-def test_known_limit_a_late_retry_with_another_time_is_no_second_payment(client, dated, shop):
-    first = client.pay(dated, shop, 5, "A", created=datetime.now(UTC))
+def test_a_late_retry_with_another_time_is_no_second_payment(
+    network, client, dated, shop, tmp_path
+):
+    def pay(through, reference):
+        return through.pay(dated, shop, 5, reference, created=datetime.now(UTC))
+
+    def prune(_, request):
+        is_old = int(request.url.params.get("from", first.height + 1)) <= first.height
+        return refusal("pruned") if is_old else None
+
+    def new_machine(answer, **options):
+        nodes, options = [f"{network.urls[0]}/node"], {"state_dir": tmp_path / "new", **options}
+        return Client(network.genesis, nodes, transport=Front(answer), patience_s=60, **options)
+
+    first = pay(client, "A")
     wait_for(client, first.height + WINDOW + 2)
-    with pytest.raises(NodeError, match="reused"):
-        client.pay(dated, shop, 5, "A", created=datetime.now(UTC))
+    for code, other in [
+        ("reused", fronted(network, prune, "node")),
+        ("reused", new_machine(lambda *_: None, remember=False)),
+        ("pruned", new_machine(prune)),
+    ]:
+        with other, pytest.raises(NodeError, match=f"^{code}"):
+            pay(other, "A")
+    for reference, allows in [("B", True), ("C", False)]:
+        with new_machine(prune, allow_pruned_references=allows) as other:
+            assert pay(other, reference).settled
 
 
 def test_a_repeat_that_only_a_pruned_block_could_judge_is_not_sent_without_end(

@@ -198,6 +198,7 @@ def test_only_a_dated_accounts_payments_have_created(client, bank, dated, shop):
     assert client.rekey(dated, Signer.generate("lattice"), "KEYS", without_backup=True).settled
 
 
+@pytest.mark.usefixtures("no_index")
 def test_under_the_floor_a_payment_has_its_first_outcome_or_is_too_old(client, dated, shop):
     now = datetime.now(UTC)
     payments = [Payment(shop, 1, f"PAY-{n}", created=now - timedelta(seconds=n)) for n in range(12)]
@@ -215,6 +216,7 @@ def test_under_the_floor_a_payment_has_its_first_outcome_or_is_too_old(client, d
     assert client.account(dated.account).balance == 500 - 13
 
 
+@pytest.mark.usefixtures("no_index")
 def test_a_retry_with_another_created_is_no_final_conflict(network, client, dated, shop):
     def pay_first(request, answer):
         if request.url.path.endswith(dated.account.hex()) and not paid:
@@ -229,6 +231,7 @@ def test_a_retry_with_another_created_is_no_final_conflict(network, client, date
         retrying.pay(dated, shop, 1, "A", created=now + timedelta(milliseconds=1))
 
 
+@pytest.mark.usefixtures("no_index")
 def test_a_list_that_is_retried_with_another_created_does_not_outwait_the_hold(client, dated, shop):
     def dated_now():
         return [it._replace(created=datetime.now(UTC)) for it in rows(shop, 2)]

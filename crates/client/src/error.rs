@@ -45,6 +45,19 @@ pub enum Error {
         created.map(advice_on_created).unwrap_or_default()
     )]
     Reused { used: Height, last_valid: Height, first: Record, created: Option<Dating> },
+    /// A dated account has paid under the reference before. `created` is that payment's, if a node shows it.
+    #[error(
+        "a payment with another `created` has the reference {reference}, so this one is not sent{}. \
+         Repeat the first as it was, or give a new payment a new reference",
+        created.map(advice_on_created).unwrap_or_default()
+    )]
+    Redated { reference: Reference, created: Option<Dating> },
+    #[error(
+        "the nodes have pruned this dated account's payments up to height {through}, so a retry with \
+         another `created` could pay twice, and nothing is sent. Name a node that keeps all bodies or \
+         has an archive, or give --allow-pruned-references once"
+    )]
+    Unindexed { through: Height },
     #[error(
         "the search for earlier attempts cannot start at height {since}, since the newest block is \
          {tip}. Give a block's height, not a date"
@@ -172,7 +185,7 @@ impl Error {
     /// Whether no node that was asked has the old blocks.
     pub fn is_pruned(&self) -> bool {
         self.api_code() == Some(ErrorCode::Pruned)
-            || matches!(self, Self::NoStatement | Self::NoReceipt(_))
+            || matches!(self, Self::NoStatement | Self::NoReceipt(_) | Self::Unindexed { .. })
     }
 
     /// Whether nodes lack what is wanted. Callers go on after that, so it wins a tie.
@@ -258,7 +271,10 @@ impl Error {
             Self::Expired { .. } | Self::SignedBefore { .. } | Self::OtherCursor => 4,
             Self::Voided | Self::NotYet { .. } | Self::Repeats | Self::Withdrawn => 4,
             Self::TooOld | Self::Unfit(_) | Self::NoStatement | Self::Busy | Self::Unsigned(_) => 4,
-            Self::NoReceipt(_) | Self::Quoted(_) => 4,
+            Self::NoReceipt(_)
+            | Self::Quoted(_)
+            | Self::Redated { .. }
+            | Self::Unindexed { .. } => 4,
             Self::BadAnswer { .. } | Self::Distrust(_) => 5,
             Self::Mixed { wrong, .. } => wrong.gravity(),
             Self::LoneDenial { cause, .. } => cause.gravity(),
@@ -279,7 +295,7 @@ impl Error {
             Self::Expired { .. } => "expired",
             Self::Voided => "voided",
             Self::TooOld => "too_old",
-            Self::NoStatement | Self::NoReceipt(_) => "pruned",
+            Self::NoStatement | Self::NoReceipt(_) | Self::Unindexed { .. } => "pruned",
             Self::Quoted(_) => "bad_input",
             Self::Unreachable { .. } | Self::LoneDenial { .. } => "unreachable",
             Self::Unauthorized { .. } => "unauthorized",
@@ -293,7 +309,7 @@ impl Error {
             | Self::AnchorConflict(_)
             | Self::Distrust(Distrust::Conflict { .. }) => "nodes_disagree",
             Self::Distrust(_) => "invalid",
-            Self::Reused { created: Some(_), .. } => "reused",
+            Self::Reused { created: Some(_), .. } | Self::Redated { .. } => "reused",
             // Scripts take these codes for final, and a node's word is no proof.
             Self::Api { error: ApiError { code: Conflict | TooOld | Expired, .. }, .. } => {
                 "undecided"

@@ -32,7 +32,7 @@ pub enum Fate {
     TooOld(Absence),
     /// No node shows an outcome, which proves nothing. Sending it finds any that it has had.
     Unshown,
-    /// It is at or below its sender's floor, and this keeps its outcome or the lack of one unknown.
+    /// It is not to be sent, and may have been paid: with another creation time, or in a pruned block.
     Hidden(Error),
 }
 

@@ -10,7 +10,8 @@ use keyturn_api::LogProofs;
 use keyturn_api::limits::MAX_REFERENCES;
 use keyturn_chain::control::BlockSettings;
 use keyturn_chain::{
-    Account, AccountId, EpochCount, Floor, Header, Height, LogProof, LogReceipt, Reference,
+    Account, AccountId, EpochCount, Floor, Genesis, Header, Height, LogProof, LogReceipt,
+    Reference, Rise,
 };
 use keyturn_crypto::{Hash, Rule};
 use parking_lot::Mutex;
@@ -52,6 +53,19 @@ impl Sender {
     /// Whether the log has any of its references.
     pub fn has_logged(&self) -> bool {
         self.account.profile().logged != EpochCount::default()
+    }
+
+    /// Whether its state leaves open that one of its orders had an outcome at these heights.
+    pub fn may_have_ordered(&self, genesis: &Genesis, from: Height, to: Height) -> bool {
+        let (window, floor) =
+            (genesis.window_blocks, self.account.standing.floor().copied().unwrap_or_default());
+        // A rise covers the outcomes of half a window, from the one that scheduled it.
+        let first_of = |rise: Rise| rise.height.back(window + 1);
+        let mut rises = [floor.older, floor.newer].into_iter().filter(|it| *it != Rise::default());
+        let last_epoch = u64::from(self.account.profile().logged.epoch);
+        rises.any(|rise| first_of(rise) <= to && from <= first_of(rise) + window / 2)
+            || (floor.base > 0 && from < first_of(floor.older))
+            || (self.has_logged() && genesis.epochs().of(from) <= last_epoch)
     }
 
     /// Whether it is lasting, and has sent nothing under protocol version 5.

@@ -55,6 +55,8 @@ const STOP_PATIENCE: Duration = READ_TIMEOUT;
 const STOP_PAUSE: Duration = Duration::from_millis(250);
 /// How often a dated account's statement is read.
 const NAMES_PERIOD: Duration = Duration::from_secs(2);
+/// How long its last reading may delay a stop.
+const NAMES_PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Gateway {
     pub teller: Teller,
@@ -160,9 +162,6 @@ impl App {
         };
         loop {
             on_step(names.catch_up().await);
-            if let Some(height) = names.take_skipped() {
-                tracing::warn!(%height, "the index lacks references that all nodes have pruned");
-            }
             sleep(NAMES_PERIOD).await;
         }
     }
@@ -177,6 +176,9 @@ impl App {
             }
         };
         drop(timeout(STOP_PATIENCE, answered).await);
+        if let Some(names) = &self.gateway.names {
+            drop(timeout(NAMES_PATIENCE, names.keep()).await);
+        }
         sleep(STOP_PAUSE).await;
     }
 }

@@ -75,6 +75,7 @@ impl From<Error> for Refusal {
             Error::Reused { last_valid, .. } => {
                 Self::new(409, "reused", error).with(|body| body.last_valid = Some(last_valid))
             }
+            Error::Redated { .. } => Self::new(409, "reused", error),
             Error::Busy | Error::Withdrawn => Self::new(429, "busy", error),
             _ => Self::new(503, &error.code(), error),
         }

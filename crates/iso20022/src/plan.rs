@@ -100,6 +100,8 @@ fn as_spelled(fields: &Fields) -> Option<Reference> {
     let agent = ["BICFI", "BIC", "ClrSysMmbId/MmbId"]
         .iter()
         .find_map(|id| fields.get(&format!("DbtrAgt/FinInstnId/{id}")))?;
+    // An earlier send may have had the short form of a BIC, and have met a payment under that.
+    let agent = agent.strip_suffix("XXX").filter(|it| it.len() == 8).unwrap_or(agent);
     let id = fields.get("PmtId/TxId")?;
     (reference(fields) == Ok(hashed(&normal(agent), id))).then(|| hashed(agent, id))
 }

@@ -60,6 +60,9 @@ pub struct Source {
     /// Take the newest state that any node proves, even if that node sees no commits
     #[arg(long)]
     allow_stale: bool,
+    /// Pay from a dated account although nodes have pruned the references that it has used
+    #[arg(long)]
+    allow_pruned_references: bool,
     /// Give up after this many seconds [default: after 120 without progress]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     timeout: Option<Duration>,
@@ -244,6 +247,7 @@ impl Source {
         let on_notice = Arc::new(on_notice);
         let options = Options {
             allow_stale: self.allow_stale,
+            allow_pruned_references: self.allow_pruned_references,
             earlier_checkpoints: Vec::from_iter(earlier),
             on_notice,
             ..Options::default()

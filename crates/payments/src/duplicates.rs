@@ -24,6 +24,7 @@ pub(crate) async fn find(
     let made =
         || fates.iter().filter_map(|it| if let Fate::Made(it) = it { Some(it) } else { None });
     let (first, mut found) = (made().map(|it| it.proved_height()).min(), BTreeMap::new());
+    let first = first.or(payroll.begun.map(Some));
     let Some(first) = first.filter(|_| fates.iter().any(Fate::is_open)) else { return Ok(found) };
     let first = payroll.begun.into_iter().fold(first.ok_or(Error::NoStatement)?, Height::min);
     let runs: HashSet<_> = made().map(|it| it.id.last_valid()).collect();

@@ -17,6 +17,9 @@ pub enum Error {
     /// A row may have been paid under another reference.
     #[error("{0}")]
     Duplicate(String),
+    /// A dated account has paid under one of the references with another creation time.
+    #[error("{0}")]
+    Reused(String),
     /// The chain has rejected a payment, or would.
     #[error("{0}")]
     Rejected(String),
@@ -91,6 +94,7 @@ impl Error {
             Self::BadInput(_) => "bad_input",
             Self::Conflict(_) => "conflict",
             Self::Duplicate(_) => "duplicate",
+            Self::Reused(_) => "reused",
             Self::Rejected(_) => "rejected",
             Self::Refused(_) => "refused",
             Self::Frozen(_) => "frozen",

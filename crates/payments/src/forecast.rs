@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use itertools::Itertools;
 use keyturn_chain::{Account, AccountId, Action, Height, Reason, Reference, Role};
+use keyturn_client::Error::Redated;
 use keyturn_client::{Attempts, Fate, Light, Paid, Search, Standing};
 
 use crate::{Error, Notice, Notify, Payroll, Result, duplicates, judge};
@@ -154,7 +155,8 @@ impl Forecast {
 
     /// Whether a row may have been paid under another name.
     pub(crate) fn doubts_names(&self) -> bool {
-        self.is_unchecked || !self.duplicates.is_empty()
+        let is_redated = |it: &Fate| matches!(it, Fate::Hidden(Redated { .. }));
+        self.is_unchecked || !self.duplicates.is_empty() || self.fates.iter().any(is_redated)
     }
 
     /// Whether any row is still to be sent.
@@ -183,6 +185,7 @@ impl Forecast {
                     "leave those rows out, since a new reference makes a new payment",
                 ),
                 Fate::TooOld(_) => (Error::TooOld, correct),
+                Fate::Hidden(Redated { .. }) => (Error::Reused, correct),
                 Fate::Hidden(_) => (Error::Pruned, "name a node that keeps all bodies"),
                 _ if self.duplicates.contains_key(place) => (
                     Error::Duplicate,

@@ -6,10 +6,9 @@ use std::path::Path;
 use futures_util::{StreamExt, stream};
 use keyturn_chain::{AccountId, Details, Height, Outcome, Transfer};
 use keyturn_client::{Client, Fate, Light, Paid, Payer, Record, Search};
-use keyturn_crypto::Hash;
 use serde_json::{Value, json};
 
-use crate::csv::first_height_in;
+use crate::csv::{Recalled, recall};
 use crate::{Error, Forecast, Notice, Notify, Payroll, Purpose, Result, judge};
 
 const HEADERS_AT_ONCE: usize = 64;
@@ -61,8 +60,14 @@ impl Run {
     }
 
     /// Has the check for edited references reach back as far as the earlier results in `file` do.
-    pub fn recall(&mut self, file: &Path, network: Hash) {
-        self.payroll.begun = first_height_in(file, network, self);
+    pub async fn recall(&mut self, file: &Path, light: &Light, notify: Notify<'_>) -> Result<()> {
+        let Recalled { begun, mut unnamed } = recall(file, light.network(), self);
+        self.payroll.begun = begun;
+        if !unnamed.is_empty() {
+            unnamed.split_off(&light.tip().await?.height.next());
+            self.learn_times(light, unnamed, notify).await;
+        }
+        Ok(())
     }
 
     /// Whether the next run needs those results to stop as this one has.

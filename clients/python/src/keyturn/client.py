@@ -34,6 +34,7 @@ from .grants import claim, read_grants
 from .intents import Intent, NewReference
 from .lines import Line
 from .log import LogEntry
+from .names import UsedNames
 from .nodes import Nodes
 from .owners import Owner
 from .past import Uses
@@ -71,7 +72,8 @@ class Client(TermsCalls):
     Threads may share one, and it goes on working in the child of a `fork`.
 
     It keeps the newest committee that it has verified in `state_dir`, and starts there next time,
-    unless `remember` is false.
+    unless `remember` is false. It keeps the references of dated accounts there too. With
+    `allow_pruned_references`, such an account pays although nodes have pruned some of those.
 
     A call raises `Timeout` after `timeout_s` without progress. A node has `patience_s` to answer before the next is
     tried, by default two seconds and four block times, and more once all have failed.
@@ -88,6 +90,7 @@ class Client(TermsCalls):
         transport: httpx.BaseTransport | Callable[[], httpx.BaseTransport] | None = None,
         state_dir: str | Path | None = None,
         remember: bool = True,
+        allow_pruned_references: bool = False,
     ) -> None:
         self.genesis = genesis
         directory = (state_dir or default_directory()) if remember else None
@@ -98,6 +101,8 @@ class Client(TermsCalls):
         self._queries = Queries(failover, trust, timeout_s)
         self._gatherer = Gatherer(self._queries)
         self._earlier_lists: dict[bytes, Uses] = {}
+        index = Path(directory, f"{genesis.hash.hex()}.names.sqlite") if directory else None
+        self._names = UsedNames(index, allow_pruned_references)
         self._verifier = Verifier(genesis, checkpoint)
         self._verifier.checkpoint_status = trust.checkpoint_status
 
@@ -418,7 +423,7 @@ class Client(TermsCalls):
     ) -> Search:
         self._check_since(account_of(sender), since)
         wallet = sender if isinstance(sender, Wallet) else None
-        return Search(self._queries, self._earlier_lists, wallet, new)
+        return Search(self._queries, self._earlier_lists, self._names, wallet, new)
 
     def _check_since(self, sender: bytes, since: int) -> None:
         """A date or a time in its place is a mistake that the caller should hear of."""

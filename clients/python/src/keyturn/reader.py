@@ -16,6 +16,7 @@ from .errors import KeyturnError, NodeError, require
 from .holds import HoldProof, OpenHold
 from .node import Node, encoded_field, field
 from .owners import Owner, strength_of
+from .profiles import Floor
 from .proofs import ProofFile
 from .sent import NOTHING_SENT, Sent, SentOrder
 from .transfers import Order, Outcome, Reason, Receipt, Unpaid
@@ -53,6 +54,8 @@ class Account:
     """The money in its open holds, which `balance` leaves out."""
     has_logged: bool = False
     """Whether the log has any of its references."""
+    floor: Floor | None = None
+    """With the rises that a dated account's recent payments have scheduled."""
 
     @classmethod
     def of(cls, proof: AccountProof, header: Header, frozen: bool = False) -> Self:
@@ -68,6 +71,7 @@ class Account:
             sent=proof.sent_record,
             log_since=proof.state.log.since if proof.state.log else None,
             floor_ms=proof.floor.at(header.height + 1) if proof.floor else None,
+            floor=proof.floor,
             asset=proof.profile.asset if proof.profile else 0,
             suspension=proof.profile.suspension if proof.profile else Suspension.NONE,
             held=proof.profile.held if proof.profile else 0,

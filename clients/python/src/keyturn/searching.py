@@ -11,7 +11,7 @@ from pathlib import Path
 from . import frozen_list, old_records
 from .columns import with_columns
 from .earlier import receipts_of, results_of
-from .errors import Invalid, NodeError, OrdersPruned
+from .errors import Invalid, NodeError, OrdersPruned, Timeout
 from .intents import Intent, NewReference, require_fit
 from .kept import Folder, write_first
 from .log import LogEntry
@@ -23,6 +23,7 @@ from .looking_up import (
     under_the_floor,
     use_in,
 )
+from .names import UsedNames
 from .past import OPENING, Mark, Use, Uses, orders_since
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
@@ -45,6 +46,7 @@ class Search:
         self,
         queries: Queries,
         lists: dict[bytes, Uses],
+        names: UsedNames,
         wallet: Wallet | None,
         new: NewReference | None = None,
     ) -> None:
@@ -53,6 +55,7 @@ class Search:
             lists,
             wallet.directory if wallet else None,
         )
+        self._names = names
         self._owner = wallet.account if wallet else None
         self._is_whole = new is None
         self._uses, self._mark = Uses(), Mark.after(new.drawn_after) if new else OPENING
@@ -61,6 +64,7 @@ class Search:
         self._require_fit(account, intents)
         if account.dated:
             results = under_the_floor(self._queries, account, intents)
+            results |= self._refuse_redated(account, _without(intents, results))
         else:
             uses = self._unlogged(account)
             spelled = with_columns(self._queries.trust.genesis, uses, intents)
@@ -151,6 +155,24 @@ class Search:
         if account.log_since is None:
             orders = [it.sent_order() for it in receipts]
             write_first(self._folders(account), lambda it: it.add(orders))
+        elif account.dated and self._is_whole:
+            queries = self._queries.with_timeout(self._queries.nodes.patience_s)
+            # If this fails, the next search reads them.
+            with suppress(NodeError, Timeout):
+                self._names.catch_up(queries, queries.ask(lambda it: it.account(account.id)))
+
+    def _refuse_redated(self, account: Account, intents: Sequence[Intent]) -> dict[bytes, Result]:
+        """Where that check cannot run, it gives the results of a list that has had them all."""
+        try:
+            self._names.require_unused(self._queries, account, intents if self._is_whole else [])
+        except NodeError as error:
+            if error.code != "pruned":
+                raise
+            results, unshown = self.ask_nodes(account, intents)
+            if unshown:
+                raise
+            return results
+        return {}
 
     def _require_fit(self, account: Account, intents: Sequence[Intent]) -> None:
         """Setting the time back can leave a dated account's floor above every time that a block takes.

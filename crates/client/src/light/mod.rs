@@ -44,6 +44,7 @@ pub use self::newest::Standing;
 pub use self::options::{Notice, Options};
 pub use self::statements::Statement;
 pub use self::survey::Survey;
+use crate::past::OpenNames;
 use crate::pool::Pool;
 use crate::{Error, Node, Result};
 
@@ -88,6 +89,7 @@ struct Shared {
     /// These make each certificate the work of one task, however many wait for it.
     verifying: Turn<()>,
     fetching: Mutex<HashMap<Height, Weak<Turn<()>>>>,
+    names: OpenNames,
 }
 
 impl Light {
@@ -145,6 +147,7 @@ impl Light {
             conflict: Mutex::default(),
             verifying: Turn::default(),
             fetching: Mutex::default(),
+            names: OpenNames::default(),
         })))
     }
 
@@ -220,6 +223,14 @@ impl Light {
 
     pub(crate) fn pool(&self) -> &Pool {
         &self.0.pool
+    }
+
+    pub(crate) fn options(&self) -> &Options {
+        &self.0.options
+    }
+
+    pub(crate) fn open_names(&self) -> &OpenNames {
+        &self.0.names
     }
 
     pub(crate) fn notify(&self, notice: Notice) {

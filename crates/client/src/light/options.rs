@@ -29,6 +29,10 @@ pub struct Options {
     /// It is off because a node that is cut off looks just like a halted chain, and its balances are
     /// old. Turn it on to read during a known halt (journal/current-state.md).
     pub allow_stale: bool,
+    /// Whether a dated account pays although the nodes have pruned payments that this machine has not
+    /// read. It is off because a retry of one of those with another `created` would pay again. Turn it
+    /// on once if no node has them (journal/bugs/dated-retry-paid-twice.md).
+    pub allow_pruned_references: bool,
     /// Further blocks that the history must include. None is above the client's checkpoint.
     pub earlier_checkpoints: Vec<keyturn_chain::Checkpoint>,
     /// By default, warnings go to standard error.
@@ -50,6 +54,7 @@ impl Default for Options {
         Self {
             anchors: Some(anchors),
             allow_stale: false,
+            allow_pruned_references: false,
             earlier_checkpoints: Vec::new(),
             on_notice: Arc::new(warn),
         }

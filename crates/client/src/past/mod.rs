@@ -27,6 +27,7 @@ pub use self::earlier::EarlierOrders;
 pub(crate) use self::earlier::Sieve;
 pub use self::offline::{History, ProvedState};
 pub(crate) use self::used::Bookmark;
+pub(crate) use self::used::OpenNames;
 pub use self::used::UsedNames;
 use crate::log::Sender;
 use crate::record::{Record, Sent};

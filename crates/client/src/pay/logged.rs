@@ -142,7 +142,7 @@ impl Tally<'_> {
     }
 
     /// Searches for the payments at the sorted `places`, and ends those that are at or below the floor.
-    async fn inquire(
+    pub async fn inquire(
         &mut self,
         places: Vec<usize>,
         proof: Proof,

@@ -4,6 +4,7 @@ mod drawn;
 mod flow;
 mod logged;
 mod next;
+mod redated;
 mod signed;
 mod tally;
 mod teller;
@@ -109,6 +110,7 @@ impl Light {
         let mut tally = Tally::new(self, sender, payments);
         let through = tally.search_all(None, &mut |_, _| ()).await?.through();
         tally.look_up_logged(proof, &mut |_, _| ()).await?;
+        Box::pin(tally.refuse_redated(&mut |_, _| ())).await?;
         Ok(Attempts { fates: tally.fates(), through })
     }
 
@@ -200,6 +202,7 @@ impl Client {
             tally.look_up_former(&mut on_result).await?;
         }
         self.sign_and_send(payer, &mut tally, unused, &slot, &mut on_result).await?;
+        tally.keep_names().await;
         Ok(tally.finish())
     }
 
@@ -219,6 +222,7 @@ impl Client {
         {
             light.require_none_dormant(&signed, Vec::from_iter(tally.open_references())).await?;
         }
+        Box::pin(tally.refuse_redated(on_result)).await?;
         let mut unsent: VecDeque<_> = (0..payments.list.len()).collect();
         unsent.retain(|&place| tally.is_open(place));
         let (mut attempts, mut flow) = (FuturesUnordered::new(), Flow::new(self.copied()));
@@ -228,6 +232,7 @@ impl Client {
             let is_old = light.height().since(unused.through()) > window / 4;
             if std::mem::take(&mut may_be_too_old) || (is_old && !unsent.is_empty()) {
                 unused = tally.search_on(unused, light.height(), on_result).await?;
+                Box::pin(tally.refuse_redated(on_result)).await?;
             }
             while attempts.len() + Order::MAX_MEMBERS <= IN_FLIGHT
                 && flow.has_room()

@@ -87,6 +87,7 @@ impl NextPayment {
         let client = Client::start_briefly(self.light.clone());
         let slot = Slot::take(&self.light);
         client.sign_and_send(&self.payer, &mut tally, unused, &slot, &mut |_, _| ()).await?;
+        tally.keep_names().await;
         Ok(tally.finish().remove(0))
     }
 

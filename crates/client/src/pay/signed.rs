@@ -34,6 +34,7 @@ impl Light {
         let (mut tally, to) =
             (Tally::new(self, sender, payments), self.end_of_search(Height::GENESIS).await?);
         tally.search_signed(to, Proof::IfCheap, &mut |_, _| ()).await?;
+        Box::pin(tally.refuse_redated(&mut |_, _| ())).await?;
         Ok(Attempts { fates: tally.fates(), through: to })
     }
 }
@@ -113,6 +114,7 @@ impl Client {
             }
         }
         run.send_short(short).await?;
+        run.tally.keep_names().await;
         Ok(run.tally.finish())
     }
 }

@@ -46,6 +46,8 @@ pub(super) struct Tally<'a> {
     pub is_looked_up: bool,
     /// Whether the caller has checked the payments against the sender's kind.
     pub is_fit: bool,
+    /// Whether the references have just been drawn.
+    pub is_drawn: bool,
     pub grouping: Grouping,
     /// Whether the payments are of several callers, so that one must not fail the others.
     pub is_shared: bool,
@@ -107,6 +109,7 @@ impl<'a> Tally<'a> {
             unlogged: HashMap::new(),
             is_looked_up: false,
             is_fit: false,
+            is_drawn: false,
             grouping: Grouping::Bulks,
             is_shared: false,
             was_sent: vec![false; count],
@@ -211,6 +214,7 @@ impl<'a> Tally<'a> {
 
     /// A reference that has just been drawn needs no search.
     pub async fn skip_search(&mut self, _: Drawn, through: Height) -> Result<Unused> {
+        self.is_drawn = true;
         self.learn_state().await?;
         self.require_fit().await?;
         Ok(Unused { through })

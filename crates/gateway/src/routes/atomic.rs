@@ -101,7 +101,7 @@ impl App {
             refused.into_iter().min_by_key(|(it, _)| (is_for_another(it), !it.is_proved_end()));
         let (first, member, _) = match (first, cause) {
             (Some(first), None) => first,
-            (None, cause) => return Err(cause.expect("a list is not empty").0.into()),
+            (None, cause) => return Err(self.refusal(cause.expect("a list is not empty").0)),
             (Some((record, member, _)), Some((_, open))) => {
                 self.require_unpaid(open, record).await?;
                 return Err(apart(record, member));

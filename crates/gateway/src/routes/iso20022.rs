@@ -46,6 +46,12 @@ pub async fn transfer(State(app): State<Arc<App>>, body: Payload<MAX_BYTES>) -> 
     let read = move || Ok((reader.plan(&body.bytes, &currency)?, body));
     let ((message, plan), _body) = off_thread(read).await?;
     let known = app.known_outcomes(&message, &plan).await?;
+    // The answer `reused` says that nothing is on its way.
+    for (instruction, _) in plan.iter().zip(&known).filter(|(_, known)| known.is_none()) {
+        for spelling in instruction.as_spelled.into_iter().chain([instruction.reference]) {
+            app.require_no_other_time(spelling, None).await?;
+        }
+    }
     let records = timeout(COMMIT_TIMEOUT + GRACE, app.outcomes(&plan, known)).await;
     let records = records.map_err(|_| Refusal::undecided())??;
     let statuses = stream::iter(plan.into_iter().zip(records))
@@ -157,12 +163,11 @@ impl App {
     /// Gives the first outcome of the instruction's reference.
     async fn send(&self, instruction: &Instruction) -> Answer<Record> {
         let Instruction { reference, action, details, .. } = instruction;
-        for spelling in instruction.as_spelled.into_iter().chain([*reference]) {
-            self.require_no_other_time(spelling, None).await?;
-        }
         let paying = self.teller().pay_lasting(*reference, action.clone(), details.memo.clone());
         match self.pay(paying).await? {
             Paid::Now(record) | Paid::Before(record) | Paid::Conflict(record) => Ok(record),
+            // Other transactions may be on their way. The resend is refused before it sends any.
+            Paid::Refused(keyturn_client::Error::Redated { .. }) => Err(Refusal::undecided()),
             Paid::Refused(error) => Err(Refusal::from(error).after_sending()),
         }
     }

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_chain::{Action, Floor, Reference};
-use keyturn_client::{Light, Paid, Payment, Record};
+use keyturn_client::{Error, Light, Paid, Payment, Record};
 use keyturn_payments::period::now_ms;
 use keyturn_payments::{Found, find};
 use keyturn_serve::extract::Payload;
@@ -65,9 +65,6 @@ impl App {
     /// Refuses what the chain would pay, though the caller has used its reference before.
     pub(super) async fn require_unused(&self, request: &PaymentRequest) -> Answer<()> {
         let created = request.created.map(|it| it.0);
-        if created.is_some() {
-            self.require_no_other_time(request.reference.0.reference(), created).await?;
-        }
         let text = &request.reference.0;
         let Some(other) = Box::pin(self.transaction_named(text)).await? else { return Ok(()) };
         // The log does not show a dated payment's own outcome.
@@ -91,12 +88,13 @@ impl App {
         if !in_time(async { Ok(names.is_taken(reference, created).await?) }).await? {
             return Ok(());
         }
-        let cause = format!(
-            "a payment with another `created`, or by another route, has the reference {reference}, so \
-             this one is not sent. Repeat the first request as it was, or give a new payment a new reference"
-        );
-        Err(Refusal::new(409, "reused", cause)
-            .with(|body| body.last_valid = Some(self.light().height())))
+        Err(self.refusal(Error::Redated { reference, created: None }))
+    }
+
+    /// A 409 `reused` always says up to which height the attempt may take effect.
+    pub(super) fn refusal(&self, error: Error) -> Refusal {
+        let unsent = matches!(error, Error::Redated { .. }).then(|| self.light().height());
+        Refusal::from(error).with(|body| body.last_valid = body.last_valid.or(unsent))
     }
 
     /// Answers with what `paying` makes of `payment`.
@@ -111,7 +109,7 @@ impl App {
             Paid::Conflict(other) => {
                 return Err(conflict(&self.up_to_date(other).await?, payment.reference));
             }
-            Paid::Refused(error) => return Err(error.into()),
+            Paid::Refused(error) => return Err(self.refusal(error)),
         };
         Ok(Json(self.describe(payment, &record, earlier).await))
     }

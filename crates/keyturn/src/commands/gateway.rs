@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use keyturn_chain::Height;
-use keyturn_client::{Client, UsedNames, Wallet};
+use keyturn_client::{Client, Wallet};
 use keyturn_gateway::{Gateway, Messaging, Token, read_tls};
 use keyturn_node::signals;
 use serde_json::json;
@@ -79,7 +79,7 @@ impl Args {
                     .code(BAD_INPUT)?;
             let is_dated = async { Ok(light.is_dated(teller.account()).await?) };
             let is_dated = source.wait_for("its kind", &light, is_dated).await?;
-            let names = is_dated.then(|| UsedNames::open(light.clone(), teller.account()));
+            let names = is_dated.then(|| light.used_names(teller.account()));
             // Not sooner, so that a caller is refused at once, and tries another copy.
             let listener = keyturn_node::listen(&addresses);
             let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;

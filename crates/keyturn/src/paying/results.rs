@@ -44,7 +44,7 @@ impl Results {
         let work = async |light: Light| {
             self.network = light.network();
             if let Some(earlier) = self.file.as_ref().filter(|to| to.is_existing_file()) {
-                self.run.recall(earlier.path(), self.network);
+                self.run.recall(earlier.path(), &light, notify).await?;
             }
             if self.run.look_up(&light, notify).await? {
                 let sending = sending(&light).await?;

@@ -3,7 +3,8 @@
 use std::fs;
 
 use keyturn::localnet::Init;
-use keyturn_chain::format_time;
+use keyturn_chain::{Action, Amount, Reference};
+use keyturn_client::Payment;
 use serde_json::{Value, json};
 
 use crate::operators::{activation, pass};
@@ -100,23 +101,20 @@ fn a_hold_verifies_as_paid_only_once_it_is_accepted_and_only_for_its_own_invoice
 #[test]
 fn the_acceptance_of_one_hold_does_not_pass_for_that_of_a_later_one_with_the_same_pledge() {
     let sandbox = Sandbox::new();
-    let _net = sandbox.network(&Init { window_blocks: Some(100), ..quick(1) });
+    let net = sandbox.network(&Init { window_blocks: Some(100), ..quick(1) });
     sandbox.ok("account new payer --dated");
     sandbox.ok("account open payer --from test:0 --amount 50");
-    let hold = || {
-        let now = format_time(sandbox.ok("account show payer")["time"].as_u64().unwrap());
-        let words = "transfer --from payer --to test:1 --amount 5 --hold 300 --reference a";
-        let (status, held) = sandbox.run(&format!("{words} --created {now}"));
-        held["id"].as_str().filter(|_| status == 0).map(str::to_owned)
+    let accept_a_new_hold = || {
+        let shop = sandbox.ok("account show test:1");
+        let (receiver, amount) = (shop["id"].as_str().unwrap().parse().unwrap(), Amount(5));
+        let action = Action::Hold { receiver, amount, blocks: 3000, terms: None };
+        let mut hold = Payment::new(Reference([1; 16]), action);
+        hold.details.created = shop["time"].as_u64();
+        let id = crate::wallets::send_unchecked(&sandbox, &net, "payer", &hold);
+        format!("hold accept {id} --from test:1 --reference r")
     };
-    let accept =
-        |id: Option<String>| format!("hold accept {} --from test:1 --reference r", id.unwrap());
-    sandbox.ok(&accept(hold()));
-    let mut second = None;
-    until("the reference is free", || {
-        second = hold();
-        second.is_some()
-    });
-    sandbox.fails("conflict", &accept(second));
+    sandbox.ok(&accept_a_new_hold());
+    crate::support::wait_blocks(&net, 0, 102);
+    sandbox.fails("conflict", &accept_a_new_hold());
     assert_eq!(sandbox.ok("account show payer")["held"], "5");
 }

@@ -10,5 +10,5 @@ pub mod table;
 mod tests;
 
 pub use payments::Reader;
-pub(crate) use results::first_height_in;
 pub use results::write_results;
+pub(crate) use results::{Recalled, recall};

@@ -1,7 +1,7 @@
 //! The file of a run's results.
 
 use std::cell::LazyCell;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io::{self, Write};
 use std::path::Path;
 
@@ -10,7 +10,7 @@ use keyturn_crypto::Hash;
 use serde_json::Value;
 
 use super::table;
-use crate::{Row, Run, format_time};
+use crate::{Created, Row, Run, format_time};
 
 const COLUMNS: &[&str] = &[
     "line",
@@ -64,22 +64,38 @@ pub fn write_results<W: Write>(
                 amount.0,
                 details.map(|it| unmarked(&it)),
             );
-            kept.iter().for_each(|kept| kept.complete(&payment, &mut row));
+            kept.iter().for_each(|kept| kept.complete(run, &payment, &mut row));
         }
         file.write(&row)?;
     }
     file.finish()
 }
 
-/// The first height in the results `file`, if those are of a list that shares a row with that of `run`.
-pub(crate) fn first_height_in(file: &Path, network: Hash, run: &Run) -> Option<Height> {
+/// What the results of an earlier run add to what the chain shows.
+#[derive(Default)]
+pub(crate) struct Recalled {
+    /// Their first height, if they are of a list that shares a row with the present one.
+    pub begun: Option<Height>,
+    /// The heights of the rows that name no network. Only those blocks' times show whose they are.
+    pub unnamed: BTreeSet<Height>,
+}
+
+pub(crate) fn recall(file: &Path, network: Hash, run: &Run) -> Recalled {
     let mut rows = Kept::read(file, network, run.sender()).0;
     rows.retain(|payment, _| payment.0 == run.sender());
     let references: HashSet<_> = rows.keys().map(|payment| payment.1).collect();
-    let is_same_list = run.payroll().payments.iter().any(|it| references.contains(&it.reference));
-    let heights = rows.values().filter_map(|[_, _, _, height, ..]| height.parse().ok());
-    heights.min().filter(|_| is_same_list)
+    if !run.payroll().payments.iter().any(|it| references.contains(&it.reference)) {
+        return Recalled::default();
+    }
+    let height = |[_, _, _, height, ..]: &Cells| height.parse().ok();
+    let unnamed = rows.values().filter(|[.., network]| network.is_empty());
+    Recalled {
+        begun: rows.values().filter_map(height).min(),
+        unnamed: unnamed.filter_map(height).collect(),
+    }
 }
+
+type Cells = [Box<str>; KEPT_COLUMNS.len()];
 
 /// A payment's sender, reference, receiver, amount and details. Any order may have made it.
 type Payment = (AccountId, Reference, AccountId, u64, [Box<str>; DETAILS.len()]);
@@ -88,12 +104,12 @@ pub(super) fn unmarked(cell: &str) -> Box<str> {
     table::without_inner_marks(cell.strip_prefix('\'').unwrap_or(cell)).trim().into()
 }
 
-/// The cells of each row that has an id, which only a proved outcome gives it.
-struct Kept(HashMap<Payment, [Box<str>; KEPT_COLUMNS.len()]>);
+/// The cells of each row. Only a proved outcome gives one an id.
+struct Kept(HashMap<Payment, Cells>);
 
 impl Kept {
     /// It is empty unless `file` holds results of `network`. Those of release 0.4.0 and before
-    /// name no network, and a row that is kept from them goes on naming none.
+    /// name no network, and are read too.
     fn read(file: &Path, network: Hash, sender: AccountId) -> Self {
         let columns = table::Columns { required: &["id", "outcome"], quantity: None };
         let rows = table::read(file, columns, |row| {
@@ -103,24 +119,38 @@ impl Kept {
             let payment = (from, row.get("reference_hex")?, row.get("to")?, amount, details);
             let cells = KEPT_COLUMNS.map(|column| row.text(column).into());
             let is_own = row.optional::<Hash>("network")?.is_none_or(|it| it == network);
-            Ok((is_own && !row.text("id").is_empty()).then_some((payment, cells)))
+            Ok(is_own.then_some((payment, cells)))
         });
         Self(rows.into_iter().flatten().flatten().collect())
     }
 
     /// Gives the `row` of `payment` what the file says of it, where the row lacks that.
-    fn complete(&self, payment: &Payment, row: &mut Value) {
+    fn complete(&self, run: &Run, payment: &Payment, row: &mut Value) {
         let has_no_outcome = row["outcome"] == "unknown";
-        let Some(cells @ [id, ..]) = self.0.get(payment) else { return };
-        if !has_no_outcome && row["id"] != **id {
+        let Some(mut cells) = self.0.get(payment).cloned() else { return };
+        let [id, outcome, reason, height, time, network] = &mut cells;
+        if id.is_empty() || (!has_no_outcome && row["id"] != **id) {
             return;
         }
-        for (column, cell) in KEPT_COLUMNS.into_iter().zip(cells) {
+        if network.is_empty() && has_no_outcome && **outcome != *"unknown" {
+            let block_time = height.parse().ok().and_then(|height| run.time(height));
+            match block_time.zip(time.parse().ok()).is_some_and(|(it, Created(own))| it == own) {
+                true => *network = row["network"].as_str().unwrap_or_default().into(),
+                // Its id may be all that is left of a pruned payment, so that stays.
+                false => {
+                    *reason =
+                        format!("earlier results say {outcome}, maybe of another network").into();
+                    *outcome = "unknown".into();
+                }
+            }
+        }
+        let is_earlier = has_no_outcome && **outcome != *"unknown";
+        for (column, cell) in KEPT_COLUMNS.into_iter().zip(&cells) {
             if has_no_outcome || row[column].is_null() {
                 row[column] = Value::from(&**cell);
             }
         }
-        if has_no_outcome {
+        if is_earlier {
             row["earlier"] = true.into();
         }
     }

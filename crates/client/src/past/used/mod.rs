@@ -4,6 +4,7 @@
 
 mod names;
 
+use std::collections::HashSet;
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -16,6 +17,7 @@ use keyturn_crypto::Hash;
 use keyturn_files::{DirectoryLock, FileError, files};
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::names::OpenNames;
 pub use self::names::UsedNames;
 use super::Sent;
 use super::run::{Item, Run, RunName};
@@ -42,6 +44,18 @@ impl Fingerprint {
 
     fn of_bytes(bytes: &[u8]) -> Self {
         Self(*Hash::raw(bytes).0.first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    /// Those of `wanted` that `run` has.
+    fn among(wanted: &[Self], run: &Run<Self>) -> io::Result<Vec<Self>> {
+        if wanted.len() as u64 > 4 * run.pages() {
+            let wanted: HashSet<_> = wanted.iter().collect();
+            return run.items().filter_ok(|it| wanted.contains(it)).collect();
+        }
+        wanted
+            .iter()
+            .filter_map(|&it| it.is_in(run).map(|is_in| is_in.then_some(it)).transpose())
+            .collect()
     }
 
     /// Fingerprints are spread evenly, so the distance between two says how many pages lie between them.

@@ -4,11 +4,13 @@
 //! Each process follows the statement for itself, so none waits for another. The directory `names`
 //! spares the next one that reading, and keeps what nodes have pruned since.
 
-use std::collections::HashSet;
-use std::io;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fmt, io};
 
+use futures_util::future::join_all;
+use keyturn_api::CommitQuery;
 use keyturn_chain::{AccountId, Entry, Height, Reference, encode};
 use keyturn_files::{DirectoryLock, FileError, files};
 use parking_lot::Mutex;
@@ -16,18 +18,35 @@ use tokio::time::Instant;
 
 use super::{Bookmark, Fingerprint, Index};
 use crate::light::off_thread;
+use crate::log::Sender;
 use crate::past::run::Run;
-use crate::{Error, Light, Result, Statement};
+use crate::{Error, Light, Notice, Result, Statement};
 
 /// New fingerprints wait in memory for this long, or until there are this many.
 const STORE_PERIOD: Duration = Duration::from_secs(10);
 const MAX_UNSTORED: usize = 1 << 20;
+/// A client keeps the indexes of about this many accounts open.
+const MAX_OPEN: usize = 64;
 
 /// Tells whether a dated account has already paid under a reference with another `created`.
 pub struct UsedNames {
     light: Light,
     account: AccountId,
     index: Option<Index>,
+    shared: Arc<Shared>,
+}
+
+/// What all of a client's calls know of its dated accounts.
+#[derive(Default)]
+pub(crate) struct OpenNames(Mutex<HashMap<AccountId, Arc<Shared>>>);
+
+impl fmt::Debug for OpenNames {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("OpenNames").finish_non_exhaustive()
+    }
+}
+
+struct Shared {
     known: Mutex<Known>,
     /// Held while the statement is read. It has the time of the last attempt to store.
     reading: tokio::sync::Mutex<Option<Instant>>,
@@ -41,8 +60,6 @@ struct Known {
     mark: Option<Bookmark>,
     /// A time at which no block was above `mark`.
     current_at: Option<Instant>,
-    /// The last height that was skipped because all nodes had pruned it.
-    skipped: Option<Height>,
 }
 
 #[derive(Clone)]
@@ -92,48 +109,60 @@ async fn first_kept<T, F: Future<Output = Result<T>>>(
     Ok(first)
 }
 
-impl UsedNames {
-    pub fn open(light: Light, account: AccountId) -> Self {
-        let index = light.state_dir("names").map(|dir| Index(dir.join(account.to_string())));
-        let stored = index.as_ref().and_then(|it| Stored::open(it).ok());
-        let known = Known { mark: stored.as_ref().map(|it| it.mark), stored, ..Known::default() };
-        Self { light, account, index, known: Mutex::new(known), reading: None.into() }
+impl Light {
+    /// The index of the dated `account`, which all clones of this client share.
+    pub fn used_names(&self, account: AccountId) -> UsedNames {
+        let index = self.state_dir("names").map(|dir| Index(dir.join(account.to_string())));
+        let mut open = self.open_names().0.lock();
+        if open.len() >= MAX_OPEN && !open.contains_key(&account) {
+            // Only stored runs hold files open.
+            open.retain(|_, it| Arc::strong_count(it) > 1 || it.known.lock().stored.is_none());
+        }
+        let shared = open.entry(account).or_insert_with(|| {
+            let stored = index.as_ref().and_then(|it| Stored::open(it).ok());
+            let mark = stored.as_ref().map(|it| it.mark);
+            let known = Mutex::new(Known { mark, stored, ..Known::default() });
+            Arc::new(Shared { known, reading: None.into() })
+        });
+        UsedNames { light: self.clone(), account, index, shared: shared.clone() }
     }
+}
 
+impl UsedNames {
     /// Whether it has read the whole statement once.
     pub fn is_built(&self) -> bool {
-        self.known.lock().current_at.is_some()
+        self.shared.known.lock().current_at.is_some()
     }
 
-    /// The last height whose orders it has had to leave out since the last call.
-    pub fn take_skipped(&self) -> Option<Height> {
-        self.known.lock().skipped.take()
-    }
-
-    /// Whether an order under `reference` has taken effect, while none with this `created` has an
-    /// outcome. It may miss the last quarter of a window, in which the chain itself refuses the reference.
-    pub async fn is_taken(&self, reference: Reference, created: Option<u64>) -> Result<bool> {
+    /// For each reference and `created`: whether an order under that reference has taken effect, and
+    /// whether the one with that `created` has an outcome. It may miss the last quarter of a window, in
+    /// which the chain itself refuses the reference.
+    pub(crate) async fn uses(&self, names: &[(Reference, Option<u64>)]) -> Result<Vec<[bool; 2]>> {
         let window = u32::try_from(self.light.genesis().window_blocks).unwrap_or(u32::MAX);
         let (asked, slack) = (Instant::now(), self.light.block_time() * (window / 4));
-        let is_current = |known: &Known| known.current_at.is_some_and(|at| at + slack >= asked);
-        let wanted = [Fingerprint::of(reference), of_name(reference, created)];
-        let (recent, stored) = loop {
-            if let Some(known) = Some(self.known.lock()).filter(|it| is_current(it)) {
-                break (wanted.map(|it| known.recent.contains(&it)), known.stored.clone());
+        let oldest = self.light.height().back((window / 4).into());
+        let is_current = |known: &Known| {
+            known.current_at.is_some_and(|at| at + slack >= asked)
+                && known.mark.is_some_and(|it| it.through >= oldest)
+        };
+        let prints =
+            |&(reference, created)| [Fingerprint::of(reference), of_name(reference, created)];
+        let wanted = Vec::from_iter(names.iter().map(prints));
+        let (mut found, stored) = loop {
+            if let Some(known) = Some(self.shared.known.lock()).filter(|it| is_current(it)) {
+                let recent = wanted.as_flattened().iter().filter(|it| known.recent.contains(it));
+                break (recent.copied().collect::<HashSet<_>>(), known.stored.clone());
             }
-            let mut turn = self.reading.lock().await;
-            if !is_current(&self.known.lock()) {
-                self.read_on(&mut turn).await?;
+            let mut turn = self.shared.reading.lock().await;
+            if !is_current(&self.shared.known.lock()) {
+                Box::pin(self.read_on(&mut turn)).await?;
             }
         };
         let search = move || {
-            let has = |which: usize| {
-                let mut runs = stored.iter().flat_map(|it| it.runs.iter());
-                runs.try_fold(recent[which], |has, run| {
-                    io::Result::Ok(has || wanted[which].is_in(run)?)
-                })
-            };
-            Ok(has(0)? && !has(1)?)
+            for run in stored.iter().flat_map(|it| it.runs.iter()) {
+                found.extend(Fingerprint::among(wanted.as_flattened(), run)?);
+            }
+            Ok(wanted.iter().map(|both| both.map(|it| found.contains(&it))).collect())
         };
         off_thread(search).await.map_err(|error: io::Error| {
             if error.kind() == io::ErrorKind::InvalidData {
@@ -143,19 +172,41 @@ impl UsedNames {
         })
     }
 
+    /// Whether an order under `reference` has taken effect, while none with this `created` has an outcome.
+    pub async fn is_taken(&self, reference: Reference, created: Option<u64>) -> Result<bool> {
+        Ok(self.uses(&[(reference, created)]).await? == [[true, false]])
+    }
+
     /// Reads the statement up to the newest block, and gives that height.
     pub async fn catch_up(&self) -> Result<Height> {
-        self.read_on(&mut *self.reading.lock().await).await
+        self.read_on(&mut *self.shared.reading.lock().await).await
+    }
+
+    /// Stores a run's own payments, which nodes may have pruned before the next run reads them.
+    pub async fn keep(&self) -> Result<()> {
+        if self.shared.known.lock().mark.is_some() {
+            let mut stored_at = self.shared.reading.lock().await;
+            self.read_on(&mut stored_at).await?;
+            self.store_if_due(&mut None).await;
+        }
+        Ok(())
     }
 
     async fn read_on(&self, stored_at: &mut Option<Instant>) -> Result<Height> {
         let began = Instant::now();
-        let (state, tip) = self.light.account(self.account).await?;
-        let end = Bookmark { through: tip, hash: state.posting.entries_hash };
+        let (proof, header) = self.light.account_proof(self.account).await?;
+        let (tip, log_since) = (header.height, proof.state.log.map(|it| it.since));
+        let end = Bookmark { through: tip, hash: proof.account.posting.entries_hash };
+        let log_since = log_since.unwrap_or_default();
+        let sender = Sender { account: proof.account, height: tip, log_since };
         loop {
             let mark = {
-                let mut known = self.known.lock();
-                if known.mark.is_some_and(|it| it.through >= tip || it.hash == end.hash) {
+                let mut known = self.shared.known.lock();
+                let is_done = match known.mark {
+                    Some(mark) => mark.through >= tip || mark.hash == end.hash,
+                    None => !sender.may_have_ordered(self.light.genesis(), Height::GENESIS, tip),
+                };
+                if is_done {
                     known.mark = known.mark.filter(|it| it.through >= tip).or(Some(end));
                     known.current_at = Some(began);
                     break;
@@ -165,15 +216,12 @@ impl UsedNames {
             let from = mark.map_or(Height::GENESIS, |it| it.through.next());
             let hash = mark.map(|it| it.hash);
             match self.light.statement_page_after(hash, self.account, from, tip).await {
-                Ok(page) if hash.is_some_and(|it| it != page.opening_hash) => {
-                    self.start_anew();
-                    return Err(Error::OtherCursor);
-                }
+                Ok(page) if hash.is_some_and(|it| it != page.opening_hash) => self.start_anew(),
                 Err(error) if is_gone(&error) => {
                     let read = |from| self.light.statement_page(self.account, from, tip);
                     let page = first_kept(from, tip, read).await?.map(|(_, page)| page);
                     let last = page.as_ref().map_or(tip, |it| it.from.back(1));
-                    self.read_blocks(from, last).await?;
+                    self.read_blocks(&sender, from, last).await?;
                     self.take_in(mark, page, end);
                 }
                 page => self.take_in(mark, Some(page?), end),
@@ -184,21 +232,47 @@ impl UsedNames {
         Ok(tip)
     }
 
-    /// Takes in those of these blocks that nodes still have. A page of the statement needs the
-    /// account's entries before it, so none shows the first ones after a pruned entry.
-    async fn read_blocks(&self, from: Height, last: Height) -> Result<()> {
+    /// Takes in the orders of these blocks. A page of the statement needs the account's entries before
+    /// it, so none shows the first ones after a pruned entry.
+    async fn read_blocks(&self, sender: &Sender, from: Height, last: Height) -> Result<()> {
+        let may_have_ordered = |from, to| sender.may_have_ordered(self.light.genesis(), from, to);
+        if !may_have_ordered(from, last) {
+            return Ok(());
+        }
         let read = |height| async move { self.light.commits(height, true).next().await.map(drop) };
-        let first = first_kept(from.back(1), last, read).await?.map_or(last.next(), |it| it.0);
-        if first > from.max(Height(1)) {
-            self.known.lock().skipped = Some(first.back(1));
+        let mut next = first_kept(from.back(1), last, read).await?.map_or(last.next(), |it| it.0);
+        if next > from.max(Height(1)) && may_have_ordered(from, next.back(1)) {
+            self.skip_through(next.back(1)).await?;
         }
-        let mut blocks = self.light.commits(first, true);
-        for _ in first.0..=last.0 {
-            let (header, body) = blocks.next().await?;
-            let entries =
-                Entry::of_account(&self.account, header.height, &body.expect("it was asked for"));
-            self.known.lock().recent.extend(fingerprints(&entries));
+        let mut blocks = self.light.commits(next, true);
+        while next <= last && may_have_ordered(next, last) {
+            let body = blocks.next().await?.1.expect("it was asked for");
+            let entries = Entry::of_account(&self.account, next, &body);
+            self.shared.known.lock().recent.extend(fingerprints(&entries));
+            self.light.notify(Notice::Statement { through: next, to: sender.height });
+            next = next.next();
         }
+        Ok(())
+    }
+
+    /// Fails unless the user does without the blocks up to `through`, and each node says that it has
+    /// pruned them. The hole would outlast whatever keeps a node from answering now.
+    async fn skip_through(&self, through: Height) -> Result<()> {
+        let query =
+            CommitQuery { from: Some(through), certificates: Some(false), transfers: Some(true) };
+        for answer in join_all(self.light.pool().nodes.iter().map(|it| it.commits(&query))).await {
+            match answer {
+                Err(error) if error.is_pruned() => {}
+                Err(error) => return Err(error),
+                Ok(_) => return Err(Error::NoStatement),
+            }
+        }
+        if !self.light.options().allow_pruned_references {
+            return Err(Error::Unindexed { through });
+        }
+        let lack =
+            format!("the index lacks the references up to height {through}, which are pruned");
+        self.light.notify(Notice::Warning(lack));
         Ok(())
     }
 
@@ -207,7 +281,7 @@ impl UsedNames {
         let new = Vec::from_iter(page.iter().flat_map(|it| fingerprints(&it.entries)));
         let reached =
             page.map_or(end, |it| Bookmark { through: it.through, hash: it.closing_hash });
-        let mut known = self.known.lock();
+        let mut known = self.shared.known.lock();
         // A search may have found damage meanwhile, and have had it start anew.
         if known.mark == before {
             known.recent.extend(new);
@@ -218,7 +292,7 @@ impl UsedNames {
     /// What cannot be stored now stays in memory.
     async fn store_if_due(&self, stored_at: &mut Option<Instant>) {
         let (index, base, new, mark) = {
-            let known = self.known.lock();
+            let known = self.shared.known.lock();
             let (Some(index), Some(mark)) = (self.index.clone(), known.mark) else { return };
             let base = known.stored.as_ref().map(|it| it.mark);
             let pause = STORE_PERIOD / if known.recent.len() < MAX_UNSTORED { 1 } else { 10 };
@@ -231,7 +305,7 @@ impl UsedNames {
         };
         let stored = off_thread(move || store(&index, base, new, mark)).await;
         *stored_at = Some(Instant::now());
-        let mut known = self.known.lock();
+        let mut known = self.shared.known.lock();
         if let (Ok(stored), true) = (stored, known.mark == Some(mark)) {
             (known.mark, known.stored, known.recent) =
                 (Some(stored.mark), Some(stored), HashSet::new());
@@ -240,7 +314,7 @@ impl UsedNames {
 
     fn start_anew(&self) {
         self.index.iter().for_each(Index::discard);
-        *self.known.lock() = Known::default();
+        *self.shared.known.lock() = Known::default();
     }
 }
 

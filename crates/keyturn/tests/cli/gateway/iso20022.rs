@@ -242,20 +242,6 @@ fn a_dated_retry_with_another_time_or_route_never_pays_at_any_copy() {
 }
 
 #[test]
-#[should_panic(expected = "the retry has paid")]
-fn known_limit_a_dated_retry_with_another_time_never_pays_from_the_command_line() {
-    let (sandbox, net, _, _) = with_dated_bank();
-    let pay = || {
-        let created = format_time(keyturn_payments::period::now_ms());
-        format!("transfer --from bank --to test:1 --amount 1 --reference A --created {created}")
-    };
-    sandbox.ok(&pay());
-    wait_blocks(&net, 0, 45);
-    sandbox.run(&pay());
-    assert_eq!(balance(&sandbox), 999, "the retry has paid");
-}
-
-#[test]
 fn a_dated_payment_under_the_messages_own_spelling_is_paid_once() {
     let (sandbox, net, gateway, time) = with_dated_bank();
     let order = with(&orders(&sandbox)("AAAADEFF/TX-1", 100), "created", time);
@@ -282,4 +268,27 @@ fn a_statement_with_no_end_is_open() {
     let gateway = Gateway::start(&sandbox, "--from bank");
     let closed = |query| gateway.read(&format!("/v1/statement?{query}"))["closed"].take();
     assert_eq!(["", "from=1", "to=1"].map(closed), [false, false, true]);
+}
+
+#[test]
+fn a_resend_with_the_long_bic_meets_the_payment_that_the_short_one_met() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
+    ok(gateway.pay(&orders(&sandbox)("AAAADEFF/TX-1", 100)));
+    let text =
+        message(&[(1, "1")]).replace("<UETR>3f2b8c1e-7a45-4d09-9b6e-000000000001</UETR>", "");
+    for bic in ["AAAADEFF", "AAAADEFFXXX"] {
+        assert_eq!(statuses(&gateway, &text.replace("AAAADEFF", bic)), "ACSC");
+    }
+    assert_eq!(balance(&sandbox), 900);
+}
+
+#[test]
+fn a_message_with_a_reused_reference_sends_none_of_its_transactions() {
+    let (sandbox, net, gateway, time) = with_dated_bank();
+    let order = orders(&sandbox)("3f2b8c1e-7a45-4d09-9b6e-000000000001", 100);
+    ok(gateway.pay(&with(&order, "created", time)));
+    wait_blocks(&net, 0, 45);
+    refused(409, "reused", post(&gateway, &message(&[(1, "1"), (2, "1")])));
+    assert_eq!(balance(&sandbox), 900);
 }

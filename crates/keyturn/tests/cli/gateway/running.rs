@@ -183,35 +183,19 @@ fn no_two_operations_of_its_description_share_an_id() {
 }
 
 #[test]
-fn a_new_copy_knows_the_dated_references_that_pruning_has_left() {
-    retry_at_a_new_copy("statement");
-}
-
-#[test]
-#[should_panic(expected = "the retry has paid")]
-fn known_limit_a_new_copy_knows_the_dated_references_of_pruned_blocks() {
-    retry_at_a_new_copy("/v1");
-}
-
-/// Routes that match `pruned` have lost the first payment.
-fn retry_at_a_new_copy(pruned: &'static str) {
+fn a_copy_that_is_stopped_keeps_its_last_dated_references() {
     let sandbox = crate::support::Sandbox::new();
     let net = sandbox.network(&crate::paying::short_window(1));
-    let ((first, _), order) =
+    let ((mut first, _), order) =
         (super::clearing::member(&sandbox, "bank", "--dated"), orders(&sandbox));
-    let dated = |name| super::with(&order(name, 1), "created", keyturn_payments::period::now_ms());
-    wait_blocks(&net, 0, 3);
-    let height = ok(first.pay(&dated("A")))["height"].as_u64().unwrap();
-    drop(first);
+    let dated = || super::with(&order("A", 1), "created", keyturn_payments::period::now_ms());
+    let height = ok(first.pay(&dated()))["height"].as_u64().unwrap();
+    kill_process(Pid::from_child(&first.process), Signal::TERM).unwrap();
+    first.process.wait().unwrap();
     wait_blocks(&net, 0, 45);
-    let pruned = Relay::new(api(&net, 0), pruned, Fault::PrunedBelow(height + 2));
-    let mut fresh = sandbox.keyturn(&format!("gateway --from bank --node {}", pruned.url));
-    fresh.env("XDG_STATE_HOME", sandbox.path("fresh"));
-    let gateway = Gateway::run(&sandbox, fresh, free_ports(1).unwrap());
-    let retry = gateway.pay(&dated("A"));
-    assert_ne!(retry.0, 200, "the retry has paid");
-    refused(409, "reused", retry);
-    assert_eq!(ok(gateway.pay(&dated("B")))["outcome"], "settled");
+    let pruned = Relay::new(api(&net, 0), "/v1", Fault::PrunedBelow(height + 1));
+    let second = Gateway::start(&sandbox, &format!("--from bank --node {}", pruned.url));
+    refused(409, "reused", second.pay(&dated()));
 }
 
 #[test]

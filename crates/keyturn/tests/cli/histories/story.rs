@@ -1,7 +1,7 @@
 //! A history of a lasting and a dated account, whose events come in a drawn order.
 
 use keyturn::localnet::Localnet;
-use keyturn_chain::format_time;
+use keyturn_chain::{Action, Amount, format_time};
 use keyturn_client::ReferenceText;
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -43,7 +43,7 @@ enum Event {
     Plan(&'static str),
     /// Sends any planned payment, however long ago that was created.
     Pay,
-    /// Plans a dated payment under the reference of an earlier one.
+    /// Plans two dated payments under the reference of an earlier one, and has the first paid.
     Reuse,
     /// Another account pays or holds under the reference of one of the payments.
     Incoming {
@@ -100,7 +100,7 @@ impl Story {
         match event {
             Event::Plan(sender) => _ = self.plan(sender, None),
             Event::Pay => _ = sandbox.run(&format!("transfer {}", any.options())),
-            Event::Reuse => _ = self.plan("dated", Some(self.payments[2].reference.clone())),
+            Event::Reuse => self.reuse(),
             Event::Incoming { end } => {
                 let (from, now) = (end.unwrap_or("pay"), format_time(self.now()));
                 let hold = if end.is_some() { "--hold 600" } else { "" };
@@ -141,16 +141,32 @@ impl Story {
         }
     }
 
+    fn reuse(&mut self) {
+        let text = self.payments[2].reference.clone();
+        wait_blocks(&self.net, 0, 42);
+        let [paid, _] = [(); 2].map(|()| self.plan("dated", Some(text.clone())));
+        let action = Action::Pay {
+            receiver: self.shop.as_str().unwrap().parse().unwrap(),
+            amount: Amount(1),
+        };
+        let mut payment = keyturn_client::Payment::new(
+            text.parse::<ReferenceText>().unwrap().reference(),
+            action,
+        );
+        payment.details.created = paid.created;
+        crate::wallets::send_unchecked(&self.sandbox, &self.net, "dated", &payment);
+    }
+
     /// It is drafted at once, since no draft is made of a payment that has had its outcome.
     fn plan(&mut self, sender: &'static str, reference: Option<String>) -> Payment {
-        let reference = reference.unwrap_or(format!("PAY-{}", self.payments.len()));
-        let payment =
-            Payment { sender, reference, created: (sender == "dated").then(|| self.now()) };
-        self.sandbox.ok(&format!(
-            "payment draft {} --out {}",
-            payment.options(),
-            draft_of(&payment)
-        ));
+        let (new, created) =
+            (format!("PAY-{}", self.payments.len()), (sender == "dated").then(|| self.now()));
+        let payment = Payment { sender, reference: reference.unwrap_or(new.clone()), created };
+        let (file, unused) = (draft_of(&payment), Payment { sender, reference: new, created });
+        self.sandbox.ok(&format!("payment draft {} --out {file}", unused.options()));
+        // Nor is one made under a reference that has paid.
+        let rename = format!("sed -i s/{}/{}/ {file}", unused.reference, payment.reference);
+        crate::wallets::shell(&self.sandbox, &rename);
         self.payments.push(payment.clone());
         payment
     }

@@ -46,9 +46,9 @@ fn a_repeat_below_the_floor_gets_its_first_outcome_and_only_a_statement_shows_to
     let now = format_time(sandbox.ok("account show bank")["time"].as_u64().unwrap());
     let next =
         format!("transfer --from bank --to test:1 --reference rent --amount 1 --created {now}");
-    assert_eq!(sandbox.ok(&next)["earlier"], false);
+    sandbox.fails("reused", &next);
     assert_eq!(sandbox.ok(&pay("rent", 1))["id"], rent["id"]);
-    assert_eq!(balance(&sandbox), 998);
+    assert_eq!(balance(&sandbox), 999);
     sandbox.ok("account rekey bank --without-backup --suite hybrid");
 }
 

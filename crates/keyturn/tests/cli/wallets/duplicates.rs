@@ -115,7 +115,35 @@ fn an_edited_creation_time_stops_a_begun_file() {
     write(&sandbox, &format!("{rows},{first}\n"));
     sandbox.ok(PAY);
     write(&sandbox, &format!("{rows},{}\n", super::fates::now(&sandbox)));
-    sandbox.fails("duplicate", "payment draft day.csv --from bank --out draft");
+    sandbox.fails("reused", "payment draft day.csv --from bank --out draft");
+}
+
+#[cfg(feature = "protocol-2")]
+#[test]
+fn results_whose_other_rows_are_in_doubt_show_an_edited_first_row() {
+    let (sandbox, net) = with_bank(&short_window(1));
+    let pay = format!("{PAY} --results out.csv");
+    write_rows(&sandbox, &["PAY-A,1"]);
+    sandbox.ok(&pay);
+    wait_blocks(&net, 0, 25);
+    write_rows(&sandbox, &["PAY-A,1", "PAY-B,2"]);
+    let mute = Relay::new(&net.network.apis()[0], "/v1/transfers", Fault::Mute);
+    let mut run = sandbox.keyturn(&format!("{pay} --node {}", mute.url)).spawn().unwrap();
+    crate::support::until("the second row is paid", || balance(&sandbox) == 997);
+    run.kill().and_then(|()| run.wait()).unwrap();
+    write_rows(&sandbox, &["Pay A,1", "PAY-B,2"]);
+    sandbox.run(&pay);
+    assert_eq!(balance(&sandbox), 997, "it is paid again");
+}
+
+#[test]
+fn results_show_an_edited_row_though_no_other_row_is_paid() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    for rows in [&["PAY-A,1"][..], &["PAY-A,1", "PAY-B,2000"], &["Pay A,1", "PAY-B,2"]] {
+        write_rows(&sandbox, rows);
+        sandbox.run(&format!("{PAY} --results out.csv"));
+    }
+    assert_eq!(balance(&sandbox), 999, "it is paid again");
 }
 
 /// Pays one row, later a second, and then runs the file twice with the first reference edited.

@@ -26,6 +26,8 @@ mod old_records;
 mod open_drafts;
 mod outputs;
 mod pipes;
+#[cfg(feature = "protocol-2")]
+mod redated;
 mod resaved;
 #[cfg(feature = "protocol-2")]
 mod results;
@@ -104,6 +106,27 @@ fn quoted(text: &str) -> String {
 /// Pays under `text` in quotes, as earlier releases would.
 fn pay_quoted(sandbox: &Sandbox, text: &str) -> Value {
     sandbox.ok(&format!("transfer --from bank --to test:1 --amount 1 --reference {}", quoted(text)))
+}
+
+/// Sends `payment` as a program does that signs for itself, and gives its id.
+#[cfg(feature = "protocol-2")]
+pub fn send_unchecked(
+    sandbox: &Sandbox,
+    net: &Localnet,
+    wallet: &str,
+    payment: &keyturn_client::Payment,
+) -> String {
+    let (light, wallet) = (sandbox.light(net), keyturn_client::Wallet::open(&sandbox.path(wallet)));
+    let sent = keyturn::commands::block_on(async {
+        let payer = wallet?.payer(&light).await?;
+        let order = payment.order(payer.account, light.last_valid(light.height()));
+        let transfer = payer.sign(light.network(), vec![order.clone()]).await?.remove(0);
+        let client = keyturn_client::Client::start(light);
+        let answer = client.submit_bulk(transfer, None).remove(0).answer().await;
+        assert!(matches!(answer, keyturn_client::Answer::Committed(_)), "{answer:?}");
+        Ok(order.id().to_string())
+    });
+    sent.unwrap()
 }
 
 pub fn balance(sandbox: &Sandbox) -> u64 {

@@ -10,6 +10,8 @@ use crate::operators::api;
 use crate::relay::{Fault, HISTORY, Relay};
 use crate::support::{Sandbox, quick, until, version_4};
 
+const AS_RELEASE_0_4_0: &str = "sed -i 's/,[^,]*$//' out.csv";
+
 fn sign_two_rows(sandbox: &Sandbox, options: &str) {
     write(sandbox, "to,amount,reference\nTO,100,A\nTO,200,B\n");
     sandbox.ok(&format!("payment draft day.csv --from bank --out draft {options}"));
@@ -28,15 +30,20 @@ fn signed_rows_are_in_doubt_when_a_submission_stops() {
 
 #[test]
 fn a_repeat_keeps_the_results_that_nodes_have_pruned() {
-    submit_before_and_after_pruning(|_| {});
+    submit_before_and_after_pruning(|_| {}, "true");
+}
+
+#[test]
+fn results_that_name_no_network_are_kept_where_their_blocks_have_their_times() {
+    submit_before_and_after_pruning(|_| {}, AS_RELEASE_0_4_0);
 }
 
 #[test]
 fn a_repeat_keeps_the_pruned_results_of_rows_that_another_order_paid() {
-    submit_before_and_after_pruning(|sandbox| _ = sandbox.ok("pay day.csv --from bank"));
+    submit_before_and_after_pruning(|sandbox| _ = sandbox.ok("pay day.csv --from bank"), "true");
 }
 
-fn submit_before_and_after_pruning(once_signed: impl Fn(&Sandbox)) {
+fn submit_before_and_after_pruning(once_signed: impl Fn(&Sandbox), edit: &str) {
     let (sandbox, net) = with_bank(&version_4(quick(1)));
     sign_two_rows(&sandbox, "--valid-hours 1");
     once_signed(&sandbox);
@@ -44,6 +51,7 @@ fn submit_before_and_after_pruning(once_signed: impl Fn(&Sandbox)) {
     sandbox.ok(submit);
     let first = shell(&sandbox, "cat out.csv").replace(",false,", ",true,");
     sandbox.ok("transfer --from bank --to test:2 --amount 1");
+    shell(&sandbox, edit);
     let no_lists = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
     let gone = Relay::new(&no_lists.url, "/v1/transfers", Fault::Refuse(ErrorCode::Pruned));
     sandbox.forget_anchors();
@@ -76,9 +84,8 @@ fn results_keep_no_outcome_of_another_network() {
 }
 
 #[test]
-#[should_panic(expected = "the rehearsal counts")]
-fn known_limit_results_that_name_no_network_keep_no_outcome_of_another() {
-    pay_after_a_rehearsal("sed -i 's/,[^,]*$//' out.csv");
+fn results_that_name_no_network_keep_no_outcome_of_another() {
+    pay_after_a_rehearsal(AS_RELEASE_0_4_0);
 }
 
 fn pay_after_a_rehearsal(edit: &str) {
@@ -95,5 +102,5 @@ fn pay_after_a_rehearsal(edit: &str) {
     let (_, report) =
         sandbox.run(&format!("pay day.csv --from bank --results out.csv --node {}", pruned.url));
     assert_eq!(report["unpaid"][0]["outcome"], "unknown", "{report}");
-    assert!(!shell(&sandbox, "cat out.csv").contains("settled"), "the rehearsal counts");
+    assert!(!shell(&sandbox, "cat out.csv").contains(",settled,"), "the rehearsal counts");
 }

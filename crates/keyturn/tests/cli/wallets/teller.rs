@@ -177,7 +177,7 @@ fn a_dated_payment_that_is_old_early_or_has_a_rival_fails_only_itself() {
     // A new order now outlives the hold on that reference.
     wait_blocks(&net, 0, 70);
     let answers = pay(&[(0, now()), (1, now())]);
-    let is_rival = matches!(answers[0], Ok(Paid::Refused(Error::Reused { .. })));
+    let is_rival = matches!(answers[0], Ok(Paid::Refused(Error::Redated { .. })));
     assert!(is_rival && is_settled_now(&answers[1]), "{answers:?}");
 
     wait_blocks(&net, 0, 135);

@@ -1,0 +1,183 @@
+"""The references under which dated accounts have paid.
+
+The chain forgets each after a window, and would then pay a retry that has another `created`.
+"""
+
+import logging
+import sqlite3
+from bisect import bisect_left
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import closing
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from threading import Lock
+from typing import TypeVar
+
+from . import forks
+from .accounts import Entry
+from .clearing import Hold
+from .errors import NodeError, Reused, unless_refused
+from .intents import Intent
+from .queries import Queries
+from .reader import Account, Reader
+from .references import OF_TERMS
+from .transfers import Pay
+
+T = TypeVar("T")
+
+_log = logging.getLogger("keyturn")
+# SQLite's integers are signed, and a key cannot be null.
+_NO_TIME = -1
+_TABLES = """
+    CREATE TABLE IF NOT EXISTS marks (account BLOB PRIMARY KEY, through INTEGER, hash BLOB);
+    CREATE TABLE IF NOT EXISTS orders (
+        account BLOB, reference BLOB, created INTEGER, has_paid INTEGER,
+        PRIMARY KEY (account, reference, created)
+    ) WITHOUT ROWID;
+"""
+
+
+class UsedNames:
+    """An index of verified statements. Threads and processes may share its file."""
+
+    def __init__(self, file: Path | None, allows_pruned: bool) -> None:
+        self._file, self._allows_pruned = file, allows_pruned
+        forks.register(self)
+
+    def renew(self) -> None:
+        self._lock = Lock()
+        self._memory: sqlite3.Connection | None = None
+
+    def require_unused(self, queries: Queries, account: Account, intents: Sequence[Intent]) -> None:
+        """Raises if one's reference has paid with another `created`, or if nothing shows that."""
+        if not (checked := [it for it in intents if _can_be_paid_again(it)]):
+            return
+
+        def require(db: sqlite3.Connection) -> bool:
+            for intent in checked:
+                query = "SELECT created, has_paid FROM orders WHERE account = ? AND reference = ?"
+                uses = dict(db.execute(query, (account.id, intent.reference)))
+                paid = [created for created, has_paid in uses.items() if has_paid]
+                if paid and _key(intent.details.created_ms) not in uses:
+                    raise _reused(intent, paid[0])
+            return _mark(db, account)[0] >= account.height
+
+        while not self._use(require):
+            self.catch_up(queries, account)
+
+    def catch_up(self, queries: Queries, account: Account) -> None:
+        while (mark := self._use(lambda db: _mark(db, account)))[0] < account.height:
+            first, known = mark[0] + 1, mark[1]
+            if known == account.entries_hash or not _may_have_ordered(queries, account, first):
+                self._add(account, mark, (), (account.height, account.entries_hash))
+                continue
+            try:
+                page = next(queries.pages(account.id, first, account.height, known=known))
+            except NodeError as error:
+                if error.code != "pruned":
+                    raise
+                last = self._last_to_skip(queries, account, first)
+                known = account.entries_hash if last == account.height else None
+                self._add(account, mark, (), (last, known))
+            else:
+                self._add(account, mark, page.entries, (page.through, page.closing_hash))
+
+    def _last_to_skip(self, queries: Queries, account: Account, first: int) -> int:
+        """Every node must say that it lacks a page, since the hole would outlast its silence."""
+
+        def is_kept(height: int) -> bool:
+            def has_page(reader: Reader) -> bool:
+                with unless_refused("pruned"):
+                    return bool(reader.statement_page(account.id, height, account.height, 1, None))
+                return False
+
+            answers = queries.ask_each(has_page, queries.deadline())
+            return any(answers.values()) or len(answers) < queries.nodes.count
+
+        last = first - 1 + bisect_left(range(first, account.height + 1), True, key=is_kept)
+        if last < first or _may_have_ordered(queries, account, first, last):
+            if last < first or not self._allows_pruned:
+                raise NodeError(
+                    "pruned",
+                    "the nodes have pruned some of this dated account's payments, so a retry with "
+                    "another `created` could pay twice. Name a node that has them, or give "
+                    "`allow_pruned_references` once while all nodes answer",
+                )
+            _log.warning("the index lacks the references up to height %s, which are pruned", last)
+        return last
+
+    def _add(
+        self,
+        account: Account,
+        before: tuple[int, bytes | None],
+        entries: Iterable[Entry],
+        after: tuple[int, bytes | None],
+    ) -> None:
+        rows = [
+            (account.id, it.reference, _key(it.details.created_ms), it.outcome.reason is None)
+            for it in entries
+            if it.role.is_senders
+        ]
+
+        def add(db: sqlite3.Connection) -> None:
+            db.execute("BEGIN IMMEDIATE")
+            if before[0] <= _mark(db, account)[0] < after[0]:
+                db.executemany("INSERT OR IGNORE INTO orders VALUES (?, ?, ?, ?)", rows)
+                db.execute("REPLACE INTO marks VALUES (?, ?, ?)", (account.id, *after))
+
+        self._use(add)
+
+    def _use(self, work: Callable[[sqlite3.Connection], T]) -> T:
+        """One transaction. An index whose file fails is built anew in memory."""
+        forks.renew_if_forked()
+        with self._lock:
+            if self._file is not None:
+                try:
+                    self._file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+                    with closing(sqlite3.connect(self._file, timeout=60)) as db, db:
+                        db.executescript(_TABLES)
+                        return work(db)
+                except (OSError, sqlite3.Error) as error:
+                    _log.warning("cannot use the index of references %s: %s", self._file, error)
+                    self._file = None
+            self._memory = self._memory or sqlite3.connect(":memory:", check_same_thread=False)
+            with self._memory as db:
+                db.executescript(_TABLES)
+                return work(db)
+
+
+def _mark(db: sqlite3.Connection, account: Account) -> tuple[int, bytes | None]:
+    """The last height that is indexed, and the account's running hash there if that is known."""
+    found = db.execute("SELECT through, hash FROM marks WHERE account = ?", (account.id,))
+    return found.fetchone() or (0, None)
+
+
+def _key(created_ms: int | None) -> int:
+    return _NO_TIME if created_ms is None else created_ms
+
+
+def _can_be_paid_again(intent: Intent) -> bool:
+    action = intent.action
+    pays = isinstance(action, Pay) or (isinstance(action, Hold) and action.terms is None)
+    return pays and not intent.reference.startswith(OF_TERMS)
+
+
+def _may_have_ordered(queries: Queries, account: Account, first: int, last: int = 2**64) -> bool:
+    """A rise of the floor covers the outcomes of half a window, from the one that scheduled it."""
+    if (floor := account.floor) is None or account.has_logged:
+        return True
+    window = queries.trust.genesis.window_blocks
+    starts = [it.height - window - 1 for it in (floor.older, floor.newer) if it.height]
+    is_earlier = floor.base > 0 and first < starts[0]
+    return is_earlier or any(it <= last and first <= it + window // 2 for it in starts)
+
+
+def _reused(intent: Intent, created_ms: int) -> Reused:
+    time = datetime.fromtimestamp(0, UTC) + timedelta(milliseconds=created_ms)
+    other = "none" if created_ms == _NO_TIME else time.isoformat(timespec="milliseconds")
+    return Reused(
+        "reused",
+        f"a payment with another `created`, {other}, has the reference "
+        f"{intent.text or intent.reference.hex()}, so this one is not sent. Repeat the first as it "
+        "was, or give a new payment a new reference",
+    )

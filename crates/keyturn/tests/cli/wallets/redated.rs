@@ -1,0 +1,114 @@
+//! A dated account's retry with another creation time never pays, though the chain would take it.
+
+use keyturn::localnet::Localnet;
+use keyturn_api::ErrorCode;
+use keyturn_payments::period::now_ms;
+
+use super::fates::{now, with_dated_bank};
+use super::files_of_payments::write;
+use super::{balance, shell};
+use crate::gateway::{Gateway, ok, orders, refused};
+use crate::operators::api;
+use crate::relay::{Fault, Relay};
+use crate::support::{Sandbox, wait_blocks};
+
+fn transfer(sandbox: &Sandbox, reference: &str) -> String {
+    let payment = "transfer --from bank --to test:1 --amount 1";
+    format!("{payment} --reference {reference} --created {}", now(sandbox))
+}
+
+/// Pays `A`, and waits until the chain has forgotten that. It gives the first height after that payment.
+fn paid_long_ago() -> (Sandbox, Localnet, u64) {
+    let (sandbox, net) = with_dated_bank(40);
+    let height = sandbox.ok(&transfer(&sandbox, "A"))["height"].as_u64().unwrap();
+    wait_blocks(&net, 0, 45);
+    (sandbox, net, height + 1)
+}
+
+fn move_to_a_new_machine(sandbox: &Sandbox) {
+    shell(sandbox, "rm -r state-home");
+}
+
+#[test]
+fn a_dated_retry_with_another_time_never_pays_from_the_command_line() {
+    let (sandbox, _net, _) = paid_long_ago();
+    for _ in 0..2 {
+        sandbox.fails("reused", &transfer(&sandbox, "A"));
+        write(&sandbox, &format!("to,amount,reference,created\nTO,1,A,{}\n", now(&sandbox)));
+        sandbox.fails("reused", "payment draft day.csv --from bank --out draft");
+        for option in ["--allow-duplicates", "--atomic"] {
+            assert_eq!(sandbox.run(&format!("pay day.csv --from bank {option}")).0, 1);
+        }
+        move_to_a_new_machine(&sandbox);
+    }
+    sandbox.ok(&transfer(&sandbox, "B"));
+    assert_eq!(balance(&sandbox), 998);
+}
+
+#[test]
+fn a_draft_is_not_submitted_once_its_reference_has_paid_with_another_time() {
+    let (sandbox, net) = with_dated_bank(40);
+    let first = transfer(&sandbox, "A");
+    wait_blocks(&net, 0, 2);
+    let draft = transfer(&sandbox, "A").replace("transfer", "payment draft");
+    sandbox.ok(&format!("{draft} --valid-hours 1 --out draft"));
+    sandbox.ok("payment sign draft --from bank --out draft");
+    sandbox.ok(&first);
+    wait_blocks(&net, 0, 45);
+    let (_, report) = sandbox.run("payment submit draft");
+    assert!(report["stopped"].to_string().contains("another `created`"), "{report}");
+    assert_eq!(balance(&sandbox), 999);
+}
+
+#[test]
+fn a_machine_keeps_its_own_dated_references_and_a_new_one_stops_where_they_are_pruned() {
+    let (sandbox, net, kept) = paid_long_ago();
+    let pruned = Relay::new(api(&net, 0), "/v1", Fault::PrunedBelow(kept));
+    let pay = |reference| format!("{} --node {}", transfer(&sandbox, reference), pruned.url);
+    sandbox.fails("reused", &pay("A"));
+    move_to_a_new_machine(&sandbox);
+    sandbox.fails("pruned", &pay("A"));
+    sandbox.ok(&format!("{} --allow-pruned-references", pay("B")));
+    sandbox.ok(&pay("C"));
+    assert_eq!(balance(&sandbox), 997);
+}
+
+#[test]
+fn pruned_blocks_stop_no_dated_account_that_has_paid_only_since() {
+    let (sandbox, net) = with_dated_bank(40);
+    wait_blocks(&net, 0, 2);
+    let first = sandbox.ok(&transfer(&sandbox, "A"))["height"].as_u64().unwrap();
+    move_to_a_new_machine(&sandbox);
+    let pruned = Relay::new(api(&net, 0), "/v1", Fault::PrunedBelow(first));
+    sandbox.ok(&format!("{} --node {}", transfer(&sandbox, "B"), pruned.url));
+}
+
+#[test]
+fn no_dated_references_are_skipped_while_a_node_that_has_them_refuses_to_answer() {
+    let (sandbox, net, kept) = paid_long_ago();
+    move_to_a_new_machine(&sandbox);
+    let pruned = Relay::new(api(&net, 0), "/v1", Fault::PrunedBelow(kept));
+    let locked = Relay::new(api(&net, 0), "/v1", Fault::Refuse(ErrorCode::Malformed));
+    let nodes = format!("--node {},{} --allow-pruned-references", pruned.url, locked.url);
+    sandbox.run(&format!("{} {nodes}", transfer(&sandbox, "B")));
+    sandbox.fails("reused", &transfer(&sandbox, "A"));
+}
+
+#[test]
+fn a_new_gateway_knows_the_dated_references_that_pruning_has_left_or_else_does_not_pay() {
+    let (sandbox, net, kept) = paid_long_ago();
+    let dated = |name| {
+        let mut order = orders(&sandbox)(name, 1);
+        order["created"] = now_ms().into();
+        order
+    };
+    let [no_blocks, no_pages] =
+        ["/v1", "statement"].map(|it| Relay::new(api(&net, 0), it, Fault::PrunedBelow(kept + 1)));
+    move_to_a_new_machine(&sandbox);
+    let start =
+        |node: &Relay| Gateway::start(&sandbox, &format!("--from bank --node {}", node.url));
+    refused(503, "pruned", start(&no_blocks).pay(&dated("A")));
+    let gateway = start(&no_pages);
+    refused(409, "reused", gateway.pay(&dated("A")));
+    assert_eq!(ok(gateway.pay(&dated("B")))["outcome"], "settled");
+}
