@@ -95,7 +95,10 @@ fn on_a_thin_uplink_a_vote_reaches_every_peer_before_the_batches_that_wait() {
 fn the_largest_batch_and_the_largest_certificate_arrive() {
     let mut nodes = full_mesh(&[0, 1]);
     let batch = decoding::batch(largest_batch_bytes());
-    let widest = Suite::new(Scheme::known().map(|entry| entry.scheme).take(Suite::MAX_SCHEMES));
+    let mut schemes = Vec::from_iter(Scheme::known().map(|entry| entry.scheme));
+    schemes.sort_by_key(|scheme| scheme.algorithm().unwrap().signature_len());
+    let longest = schemes.into_iter().rev().take(Suite::MAX_SCHEMES);
+    let widest = Suite::new(std::collections::BTreeSet::from_iter(longest));
     let certificate = decoding::certificate(150, widest.unwrap());
     for message in [Consensus::Batch(batch.into()), Consensus::Certificate(certificate.into())] {
         nodes[0].mesh.send(EVERYONE, &Encoded::new(&Message::Consensus(message)));
