@@ -1,4 +1,4 @@
-# Four finds in the fixes that are still open
+# Late finds in the fixes that are still open
 
 | Found by | How it shows | Cause | A fix to try |
 |---|---|---|---|
