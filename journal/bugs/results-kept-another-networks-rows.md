@@ -6,6 +6,6 @@
 
 **Fix.** Results have the column `network`, and rows of another one are not kept.
 
-**What remains.** Results of 0.4.0 and before name no network. Their rows are still kept, since they may be the last record of pruned outcomes, and have an empty `network`. Release 0.4.0 pays new results only with `--ignore-column network`.
+**What remains.** Results of 0.4.0 and before name no network. Their rows are [checked by their times](old-results-counted-on-any-network.md). Release 0.4.0 pays new results only with `--ignore-column network`.
 
 **Test.** `results_keep_no_outcome_of_another_network`.
