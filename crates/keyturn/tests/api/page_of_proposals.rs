@@ -207,3 +207,59 @@ async fn the_page_shows_retired_schemes_a_freeze_in_force_and_what_a_proposal_re
         &["Height 0 to now", "Validator 0, weight", "The freeze stops 0", "would unfreeze 0"],
     );
 }
+
+#[tokio::test]
+#[ignore = "needs Chromium"]
+async fn the_page_gives_no_good_news_of_a_switch_that_a_decline_postpones() {
+    let net = Net::up(&Init { epoch_blocks: Some(240), ..settings(4) }).await;
+    for index in 0..4 {
+        operator(&net, index).register(Scheme::ML_DSA_65).await.unwrap();
+    }
+    let hybrid = operator(&net, 0).propose(Change::Suite(Suite::HYBRID), Terms::default()).await;
+    for index in [1, 2] {
+        operator(&net, index).approve(hybrid.as_ref().unwrap().proposal).await.unwrap();
+    }
+    let await_field = async |pointer: &str, value: Value| {
+        let field = async || net.get(0, paths::SCHEDULE).await.body.pointer(pointer).cloned();
+        until(pointer, async || field().await.filter(|it| *it == value)).await;
+        stand_in(&net, |_, _| {}).await
+    };
+    await_field("/pending/state", json!("locked")).await;
+    std::fs::remove_file(net.localnet.home(3).dir().join("keys/ml-dsa-65.0.key")).unwrap();
+    let declined = await_field("/candidate/declined", json!([3])).await;
+    let postponed = await_field("/pending/state", json!("postponed")).await;
+    for (url, advice) in [(declined, "Validator 3"), (postponed, "It fails again")] {
+        let page = render(&url).await;
+        let pending = part(&page, "pending");
+        assert_has(pending, &["pill warn", advice]);
+        assert!(!pending.contains("It activates at"), "{pending}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs Chromium"]
+async fn the_pages_figures_keep_the_chains_rules_and_claim_no_more_than_its_node_sees() {
+    let net = Net::up(&settings(1)).await;
+    let make = |state| Change::Parameters(vec![Parameter::ClassicalAccounts(state)]);
+    let far = Terms { at: Some(Height(100_000)), ..Terms::default() };
+    operator(&net, 0).propose(make(AccountStatus::Closed), far).await.unwrap();
+    let url = stand_in(&net, |_, answers| {
+        answers[paths::NETWORK]["unknown"] = json!([0]);
+        answers[paths::SUPPLY]["assets"] = json!([{"id": 0, "code": "EUR", "decimals": 2}]);
+        let schedule = &mut answers[paths::SCHEDULE];
+        (schedule["total_weight"], schedule["retired"]) = (json!(6), json!(["ml-dsa-65"]));
+        schedule["pending"]["approved_weight"] = json!(4);
+        (schedule["pending"]["reports_from"], schedule["pending"]["spare_weight"]) =
+            (json!(0), json!(1));
+    });
+    let page = render(&url.await).await;
+    assert_has(part(&page, "schemes"), &["hold 200,000.00 of the supply of 200,000.00."]);
+    assert_has(
+        part(&page, "pending"),
+        &[
+            "Approved</span><div class=\"bar warn",
+            "cannot see who votes",
+            "Those that exist still pay",
+        ],
+    );
+}

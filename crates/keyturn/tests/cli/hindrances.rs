@@ -7,8 +7,14 @@ use serde_json::Value;
 
 use crate::operators::{get, pass};
 use crate::signer::succeed;
-use crate::support::{Sandbox, ask, quick, reason, until, wait_blocks};
+use crate::support::{BINARY, Sandbox, ask, quick, reason, until, wait_blocks};
 use crate::wallets::sent_record::prune;
+
+fn shown(sandbox: &Sandbox, words: &str) -> String {
+    let mut command = sandbox.command(BINARY);
+    command.args(words.split(' '));
+    succeed(command)
+}
 
 struct Trial {
     net: Localnet,
@@ -108,12 +114,13 @@ fn nodes_that_wait_for_a_quorum_are_no_part_of_what_is_short() {
     wait_blocks(net, 0, 3);
     net.stop(&[2]).unwrap();
     until("the halt", || get(net, 0, "/v1/status")["halted"] == true);
+    assert_eq!(sandbox.ok("account statement test:5 --to 2")["through"], 2);
     net.down().unwrap();
     net.start(&[0, 1]).unwrap();
     trial.is_hindered("once a quorum is up", "restarting");
     until("status says what is short", || {
-        let shown = sandbox.keyturn("status --home net/node0").output().unwrap().stdout;
-        String::from_utf8(shown).unwrap().contains("2 more start with a quorum, which is 1 short")
+        shown(sandbox, "status --home net/node0")
+            .contains("2 more start with a quorum, which is 1 short")
     });
 
     trial.rename("net/node2/keys", "keys");
@@ -134,7 +141,7 @@ fn status_answers_at_the_public_address_of_a_node_that_has_another_for_its_opera
     net.start(&[0]).unwrap();
     let words = format!("status --node http://{}", config.api);
     until("it commits", || sandbox.run(&words).1["node"]["height"].as_u64() > Some(0));
-    let shown = succeed(sandbox.keyturn(&words));
+    let shown = shown(&sandbox, &words);
     assert!(shown.contains("is validator 0") && !shown.contains("Weight"), "{shown}");
 }
 

@@ -139,3 +139,26 @@ fn a_partition_that_heals_among_the_last_blocks_postpones_nothing() {
     network.run_until(ACTIVATION + 3);
     assert_eq!(network.committee_at(ACTIVATION).members.len(), 9);
 }
+
+#[test]
+fn a_switch_waits_for_a_node_that_cannot_judge_payments() {
+    for stage in [Stage::Approved, Stage::Locked] {
+        let mut network = of_version_5(1, vec![1; 4]);
+        network.set_load(50);
+        network.register_keys(0..4, Scheme::ML_DSA_65);
+        let window = network.genesis().window_blocks;
+        let activation = ACTIVATION + (window / EPOCH + 1) * EPOCH;
+        network.schedule(Suite::HYBRID, activation);
+        network.set_min_ready(0.9);
+        let unable_from = activation.back(if stage == Stage::Locked { 25 } else { 2 * EPOCH });
+        network.run_until(unable_from.back(window));
+        network.chain_of(3).log().stall_index(true);
+        network.run_until(activation + 5);
+        assert_eq!(network.suite_at(activation), Suite::CLASSICAL);
+
+        network.chain_of(3).log().stall_index(false);
+        network.run_until(activation + EPOCH);
+        assert_eq!(network.suite_at(activation + EPOCH), Suite::HYBRID);
+        network.audit();
+    }
+}

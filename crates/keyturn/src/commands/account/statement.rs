@@ -117,7 +117,9 @@ impl Args {
         csv.map(|(csv, to)| to.blame(csv.finish())?.finish()).transpose()?;
         let (closing, from_time, time) =
             (page.closing_balance, light.time(from).await?, light.time(to).await?);
-        let terms = match light.has_log() {
+        let light = if is_closed { &self.source.light_for_the_past()? } else { light };
+        light.time(to).await?;
+        let terms = match light.assets().await?.iter().any(|it| it.terms.is_some()) {
             true => light.asset_terms(light.account(id).await?.0.standing.asset()).await?,
             false => None,
         };

@@ -287,8 +287,8 @@ impl Shown<'_> {
         match seconds {
             0 => format!("height {height}"),
             1..120 => format!("height {height} (in about {seconds} s)"),
-            120..7_200 => format!("height {height} (in about {} min)", seconds / 60),
-            _ => format!("height {height} (in about {} h)", seconds / 3_600),
+            120..7_200 => format!("height {height} (in about {} min)", (seconds + 30) / 60),
+            _ => format!("height {height} (in about {} h)", (seconds + 1_800) / 3_600),
         }
     }
 }
@@ -326,5 +326,9 @@ fn write_operators(out: &mut String, view: &GovernanceView) -> fmt::Result {
 }
 
 pub fn share(weight: Weight, total: Weight) -> String {
-    format!("{weight} of {total} ({:.1}%)", 100.0 * weight.0 as f64 / total.0 as f64)
+    // Rounded down, as on the page, so that a share that falls short never looks enough.
+    format!(
+        "{weight} of {total} ({:.1}%)",
+        (1000.0 * weight.0 as f64 / total.0 as f64).floor() / 10.0
+    )
 }

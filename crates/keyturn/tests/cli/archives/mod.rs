@@ -31,6 +31,8 @@ mod seeded;
 mod sharing;
 #[cfg(feature = "protocol-2")]
 mod shelf;
+#[cfg(feature = "protocol-2")]
+mod upgrading;
 
 use std::fs;
 

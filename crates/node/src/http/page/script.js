@@ -262,6 +262,9 @@ function chaseList({ pending, validators, height }, missing) {
     if (pending.prospect.lacks_approvals || pending.total_weight - unwilling < pending.needed_weight) {
       return [element("h3", "warn", "It waits for further approvals, or for enough cancellations to close it")];
     }
+    if (pending.state === "postponed" && !areDue(pending, height)) {
+      return [element("h3", "warn", "It fails again unless the cause is mended. The nodes that did not accept have logged why")];
+    }
     const isEarly = pending.not_ready.length > 0;
     return [element("h3", "good", isEarly ? "Nobody has anything to do now" : "Everyone is ready")];
   }
@@ -284,16 +287,24 @@ const restsOn = (holders, isSuch) => holders.some((suite) => suite.split("+").ev
 const isFrozen = (statuses, holders) => restsOn(holders, (scheme) => statuses[scheme] === "frozen");
 const restricts = (statuses) => Object.values(statuses).some((status) => status !== "open");
 
+function amount(units, decimals) {
+  const one = 10n ** BigInt(decimals);
+  return number(units / one) + (decimals > 0 ? `.${String(units % one).padStart(decimals, "0")}` : "");
+}
+
 function holdings(supply, counts) {
   const groups = supply.holders.filter((one) => counts(one.suites));
   const sum = (ones, field) => ones.reduce((sum, one) => sum + BigInt(one[field]), 0n);
   const balance = (asset) => sum(groups.filter((one) => one.asset === asset), "balance");
-  const others = supply.assets
-    .filter(({ id }) => id > 0 && balance(id) > 0)
-    .map(({ id, code, supply }) => `, and ${number(balance(id))} of ${code}'s supply of ${number(BigInt(supply))}`);
+  const part = (id, total) => {
+    const { code, decimals } = supply.assets.find((one) => one.id === id) ?? {};
+    const [held, all] = [balance(id), BigInt(total)].map((units) => amount(units, decimals ?? 0));
+    return `${held} of ${id > 0 ? `${code}'s` : "the"} supply of ${all}`;
+  };
+  const others = supply.assets.filter(({ id }) => id > 0 && balance(id) > 0).map(({ id, supply }) => `, and ${part(id, supply)}`);
   const accounts = sum(groups, "accounts");
   const subject = accounts === 1n ? "1 account, which holds" : `${number(accounts)} accounts, which hold`;
-  return `${subject} ${number(balance(0))} of the supply of ${number(BigInt(supply.total))}${others.join("")}.`;
+  return `${subject} ${part(0, supply.total)}${others.join("")}.`;
 }
 
 function freezeCatch(proposal, schedule, supply) {
@@ -303,8 +314,10 @@ function freezeCatch(proposal, schedule, supply) {
     return supply && Object.keys(these).some((scheme) => counts([scheme])) && holdings(supply, counts);
   };
   const [caught, freed] = [onlyUnder(after, before), onlyUnder(before, after)];
+  const closed = Object.keys(after).filter((scheme) => after[scheme] === "closed" && (before[scheme] ?? "open") === "open");
   const keys = proposal.prospect.classical === "unfreezes" ? "Ed25519" : "retired";
   return [
+    element("p", "warn", closed.length > 0 ? `No account could then be opened with only ${closed.join(" or ")} keys. Those that exist still pay.` : ""),
     element("p", "warn", caught ? `It would freeze ${caught}` : ""),
     element("p", "bad", freed ? `It would unfreeze ${freed} Their ${keys} keys could pay again.` : ""),
   ];
@@ -364,7 +377,7 @@ function showCandidate({ candidate, validators, height }) {
   );
 }
 
-function showPending(schedule, missing, supply) {
+function showPending(schedule, missing, supply, seesAll) {
   const { pending, height, validators, total_weight: present } = schedule;
   document.getElementById("approved").hidden = !pending && !schedule.candidate && schedule.open.length > 0;
   if (!pending) return show("pending", element("p", "faint", "No proposal is approved and waiting."));
@@ -381,23 +394,28 @@ function showPending(schedule, missing, supply) {
     : `After the switch, ${percent(spare, total)} of the weight could fail with no halt.`;
   const times = pending.postponements === 1 ? "once" : `${number(pending.postponements)} times`;
   const delay = `Postponed ${times}: ${pending.postponed_because}.`;
-  const pill = element("span", `pill ${state === "postponed" ? "warn" : "good"}`, state);
+  const obstacle = pending.obstacle ?? (state === "locked" ? schedule.candidate?.obstacle : null);
+  const isInDoubt = state === "postponed" || obstacle || pending.prospect.lacks_approvals;
+  const pill = element("span", `pill ${isInDoubt ? "warn" : "good"}`, state);
+  const marginLine = seesAll || spare < 0
+    ? element("p", marginClass(spare, total), margin)
+    : element("p", "faint", "This node cannot see who votes. A validator's page gives the margin after the switch.");
   show(
     "pending",
     element("div", "title", element("strong", "", pending.action), pill),
     background(pending, validators),
-    pending.obstacle ? hindered(pending) : element("p", "", plan),
+    obstacle ? hindered({ obstacle }) : element("p", "", plan),
     element("p", "bad", pending.prospect.lacks_approvals ? "It has lost approvals, and is postponed until it has them again." : ""),
     element("p", "warn", state === "postponed" ? delay : ""),
     element(
       "div",
       "bars",
-      ...bar("Approved", pending.approved_weight, (2 * present) / 3, present),
+      ...bar("Approved", pending.approved_weight, Math.floor((2 * present) / 3) + 1, present),
       ...bar("Registered", pending.registered_weight, needed, total),
       ...bar("Ready", pending.ready_weight, needed, total),
     ),
     areDue(pending, height)
-      ? element("p", marginClass(spare, total), margin)
+      ? marginLine
       : element("p", "faint", `Nodes report ready from ${at(pending.reports_from)}.`),
     ...freezeCatch(pending, schedule, supply),
     cancelRequests(pending, schedule),
@@ -464,7 +482,7 @@ class NoAnswer extends Error {}
 
 // A proxy answers 502 or 504 for a node that does not.
 async function get(path) {
-  const silence = (error) => Promise.reject(new NoAnswer(error.message));
+  const silence = () => Promise.reject(new NoAnswer(`Nothing came from /${path}`));
   const response = await fetch(path, { signal: AbortSignal.timeout(TIMEOUT_MS) }).catch(silence);
   if (response.ok) return response.json().catch(silence);
   const said = await response.json().then((body) => body.error?.message, () => undefined);
@@ -500,7 +518,7 @@ async function refresh() {
   showTimeline(schedule);
   showLateKeys(schedule);
   showSchemes(schedule, supply);
-  showPending(schedule, missing, supply);
+  showPending(schedule, missing, supply, network.unknown.length === 0);
   showCandidate(schedule);
   showProposals(schedule, supply);
   showVoters(schedule, missing, network.unknown);
