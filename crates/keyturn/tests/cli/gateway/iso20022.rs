@@ -292,3 +292,19 @@ fn a_message_with_a_reused_reference_sends_none_of_its_transactions() {
     refused(409, "reused", post(&gateway, &message(&[(1, "1"), (2, "1")])));
     assert_eq!(balance(&sandbox), 900);
 }
+
+#[test]
+#[should_panic(expected = "both have paid")]
+fn known_limit_a_transaction_meets_a_payment_under_its_short_bic_that_is_under_way() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
+    sandbox.ok(
+        "transfer --from bank --to test:1 --amount 100 --reference AAAADEFF/TX-1 --draft draft",
+    );
+    sandbox.ok("payment sign draft --from bank --out draft");
+    let text =
+        message(&[(1, "1")]).replace("<UETR>3f2b8c1e-7a45-4d09-9b6e-000000000001</UETR>", "");
+    assert_eq!(statuses(&gateway, &text), "ACSC");
+    sandbox.run("payment submit draft");
+    assert_eq!(balance(&sandbox), 900, "both have paid");
+}
