@@ -16,8 +16,10 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [An audit failed a true history](audit-failed-true-history.md)
 - [`audit` and `export` failed in a halt if the node had an `admin` address](audit-in-a-halt.md)
 - [An audit passed data that it had not read, and left out approvers](audit-passed-unread-data.md)
+- [A backup without `signing.mark` forked the chain](backup-without-its-mark-forks.md)
 - [Backups from before the launch began a second chain](backups-from-before-the-launch-fork.md)
 - [A backup that was written over the signing record in place forked the chain](backups-written-in-place-fork.md)
+- [A bad sector stopped a node, and found damage was forgotten](bad-sector-stopped-a-node.md)
 - [A balance without the payment that had just been acknowledged](balance-before-a-receipt.md)
 - [One account made a block that no node could replay](block-that-no-node-could-replay.md)
 - [Blocks that were full by their bytes did not count as full](blocks-full-of-bytes.md)
@@ -114,6 +116,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [An incoming hold made a settled dated payment too old](incoming-hold-hid-a-dated-payment.md)
 - [`init` hid a lost signing record](init-hides-a-lost-record.md)
 - [`init --validator` made a follower in a home with no keys](init-ignores-validator.md)
+- [An interrupted `record send` lost the record](interrupted-send-lost-the-record.md)
 - [A joining node writes into the archive of another history](joining-node-writes-before-comparing.md)
 - [A joint account got its holders' replaced keys](joint-account-takes-retired-keys.md)
 - [In JSON, a draft that gave the account away looked empty](json-hides-new-keys.md)
@@ -157,6 +160,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Blocks that were full of long bulks did not count as full](long-bulks-never-filled-a-block.md)
 - [A long order that could still settle was answered as rejected](long-order-got-an-old-rejection.md)
 - [Within the hold, a long order that later settled was answered as rejected](long-order-rejected-within-the-hold.md)
+- [Long pages and empty texts took gigabytes](long-pages-and-empty-texts-took-gigabytes.md)
 - [A look-up in a failing archive outlasted its client](look-up-outlasted-its-client.md)
 - [A gateway's look-up showed a dated payment in place of an ISO 20022 transaction](look-up-showed-a-dated-payment.md)
 - [A look-up, a repeat and a dry run disagreed about one payment](look-ups-and-repeats-disagreed.md)
@@ -190,6 +194,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Old keys can forge a history, or take a laggard's seat](old-keys-forge-a-history.md)
 - [An old outcome was given as a reference's newest](old-outcome-below-a-gap.md)
 - [Old peers behind relays confirmed a stale node](old-peers-behind-relays.md)
+- [Results of release 0.4.0 counted on any network](old-results-counted-on-any-network.md)
 - [Three wrong answers about the schedule](old-schedule-and-used-keys.md)
 - [Three commands gave an old schedule as today's](old-schedule-given-as-todays.md)
 - [An older copy passed for the archive](older-copy-passed-by-an-upload.md)
@@ -206,6 +211,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [One node's unproved word still decided](one-nodes-word-decided.md)
 - [A burst did harm where only one link is thin](one-thin-link.md)
 - [One epoch that a keeper could not read held up all later pruning](one-unreadable-epoch-held-up-pruning.md)
+- [Open finds about holds and messages](open-finds-about-holds-and-messages.md)
 - [An output replaced a node's files if they lay behind a link](output-behind-a-link.md)
 - [An output lost its access control list](output-drops-an-acl.md)
 - [An output replaced a genesis and a key](output-replaced-a-genesis-and-a-key.md)
@@ -222,6 +228,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A payer ignored its timeout, and ended under `nohup`](payer-hangs-or-hangs-up.md)
 - [A command gave up on a catch-up that was about to end](payer-left-a-short-catch-up.md)
 - [A payment was refused just after the chain had restarted](payment-refused-after-a-restart.md)
+- [Restarted peers let a left machine take a vacant seat](peers-forgot-a-successor.md)
 - [A wrong PIN was tried again where its refusal could not be noted](pin-retried-on-a-read-only-disk.md)
 - [A node whose passphrase came through a pipe exited when it restarted itself](piped-passphrase-read-twice.md)
 - [Ordinary platforms kept a validator down](platform-conventions.md)
@@ -293,12 +300,13 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`key replace` sealed new keys under a stray passphrase](replacement-under-a-stray-passphrase.md)
 - [`key register` and `schedule check` overlooked a pending replacement of keys](replacement-voids-a-registration.md)
 - [A file that LibreOffice had opened and saved was paid twice](resaved-file-was-paid-twice.md)
+- [A resend with the long form of a BIC paid again](resend-with-a-long-bic-paid-again.md)
 - [A restart hid an account's orders](restart-hides-sent-orders.md)
 - [A node that restarted itself seemed to have exited](restart-looks-like-an-exit.md)
 - [A node's own restart read settings that were meant for later](restart-read-later-settings.md)
-- [Fixes of `restore`, audits and bad sectors that are written but not in](restore-and-damage-unfinished.md)
 - [`restore` cut off the only copy of a handover before it wrote it again](restore-cut-the-last-handover.md)
 - [`restore` mended a sealed epoch, and dropped the intact ones after it](restore-dropped-intact-headers.md)
+- [`restore` and `export` failed on usable data, or left a node that could not pay](restore-failed-on-a-usable-archive.md)
 - [`restore` kept a false history below its checkpoint](restore-kept-a-history-below-a-hole.md)
 - [`restore` checked one reading of the headers, and kept another](restore-kept-a-second-reading.md)
 - [`restore` left behind history that its archive had](restore-left-history-behind.md)
@@ -315,6 +323,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A reference with a space inside its quotes was paid twice](results-dropped-a-quoted-padding.md)
 - [Results called rows settled that another network had paid](results-kept-another-networks-rows.md)
 - [A repeat of `payment submit` wrote `unknown` over settled rows](results-lost-their-outcomes.md)
+- [A file's results did not always stop an edited row](results-missed-edited-rows.md)
 - [Resumed nodes certified another block below headers that they had verified](resume-below-verified-headers.md)
 - [A node was resumed minutes after `resume` had failed](resume-outlived-its-command.md)
 - [`resume` passed beside an archive that had grown since the node's start](resume-went-by-an-old-survey.md)
@@ -325,6 +334,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`key retire` erased keys that were needed](retire-erases-a-needed-key.md)
 - [An interrupted `key retire` left the private key in its token, unseen](retire-left-the-private-half.md)
 - [Seven tries of one payment stopped a wallet](retries-stopped-a-wallet.md)
+- [A message that got `reused` had sent its other transactions](reused-message-had-sent-others.md)
 - [A new payment under an old TxId got ACSC](reused-txid-was-called-settled.md)
 - [A node wrote over another history in epochs that it had read back before](root-vouched-for-another-history.md)
 - [Rows were dropped, or paid against their columns, and a list was half paid](rows-dropped-or-misread.md)
@@ -342,6 +352,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`pay` gave settled rows a height up to which they were unpaid](settled-rows-were-proved-unpaid.md)
 - [Terms that "never will" settle were settled](settled-terms-were-called-impossible.md)
 - [Nodes that fetch the same skipped epoch call their archive damaged](shared-fetch-raises-false-damage.md)
+- [Shipped files hid a crash loop, ended a stream, and stranded nodes of 0.3](shipped-files-hid-trouble.md)
 - [Short halts used up the hold of a long one](short-halts-used-up-the-hold.md)
 - [Signatures were dropped before their upload](signatures-dropped-before-upload.md)
 - [A signer told its operator of keys in its memory, not of its files](signer-answers-from-memory.md)
@@ -367,6 +378,8 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Stale work waited before votes at a signer](stale-work-before-votes.md)
 - [A standby that took over heard no clocks](standby-heard-no-clocks.md)
 - [A standby resumed on a guard that its active node had found to lack votes](standby-trusts-a-guard-found-lost.md)
+- [Standbys that took over knew only dead addresses](standbys-knew-only-dead-addresses.md)
+- [A rolled-back node voted below the end of its own archive](start-ignored-the-archive.md)
 - [A node that started in a halt withheld its schedule and ended statements](start-in-a-halt-withholds-the-schedule.md)
 - [A statement was called closed too early, and a camt.053 misled](statements-had-untrue-figures.md)
 - [`keyturn status` said nothing while payments waited](status-hid-a-hold.md)
@@ -394,6 +407,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Python could not pay from a token wallet that had another one's keys](token-wallet-could-not-pay.md)
 - [Operators were told to wait for blocks that were gone](told-to-wait-for-lost-blocks.md)
 - [A gateway called a list too old, though one of its payments had settled](too-old-hid-a-settled-member.md)
+- [The commands that end a halt failed in one](tools-failed-in-a-halt.md)
 - [An export with torn last headers stopped the uploader for good](torn-export-stopped-the-uploader.md)
 - [A validator that trailed the chain lost its claims](trailing-claims.md)
 - [A paid transaction was looked up as unpaid](transaction-was-looked-up-as-unpaid.md)
@@ -412,6 +426,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Two lying nodes ended a payment that an honest one never got](two-refusers-ended-a-payment.md)
 - [A rekey reported success though another copy's keys had replaced its own](two-rekeys-in-one-block.md)
 - [Two rules said what a node serves after a start in a halt](two-rules-for-a-start-in-a-halt.md)
+- [A node that could not work was seated, or counted as voting or ready](unable-node-counted-as-able.md)
 - [One client freezes the API, or makes a node take gigabytes](unbounded-requests.md)
 - [Skipped epochs that could not be finished piled up on a pruning node](unfinished-epochs-filled-the-disk.md)
 - [A node that nobody heard kept openings for 30 s](unheard-node-keeps-openings.md)
@@ -422,6 +437,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A `transfer` was paid twice past one note that its user could not open](unreadable-note-paid-twice.md)
 - [A `transfer` was repeated past a note that its user could not read](unreadable-notes-counted-as-none.md)
 - [Nodes that could not write their home all ended at the next handover](unwritable-home-halted-a-handover.md)
+- [Verifiers passed a fork or damage, and named the wrong approvers](verifiers-passed-what-they-should-not.md)
 - [Release 0.4.0 halted networks of version 4 where 0.3 went on](version-4-lost-its-guards.md)
 - [A node vouched for history that it had lost](vouched-for-a-lost-archive.md)
 - [The manual's waits ended long before an epoch of an hour](waits-of-an-epoch.md)

@@ -23,7 +23,7 @@ fn nodes_restart_and_are_restored_after_each_step_and_can_go_back() {
     let old = Localnet { binary, ..new.clone() };
     let (mut builds, mut payments) = ([&old; 2], 0);
     let mut start_and_pay = |builds: [&Localnet; 2]| {
-        (0..).zip(builds).for_each(|(index, build)| build.start(&[index]).unwrap());
+        (0..).zip(builds).for_each(|(index, build)| _ = build.start(&[index]).unwrap());
         (0..2).for_each(|at| _ = await_status(&new.node(at).unwrap(), "it votes", |it| it.voting));
         payments += 1;
         until("it pays", || sandbox.run(&format!("{PAY} rent-{payments}")).0 == 0);

@@ -132,7 +132,8 @@ fn a_draft_from_a_wallets_account_file_uses_the_record_beside_it() {
     sandbox.ok("pay day.csv --from bank");
     write_payments(&sandbox, 2);
     let gone = Relay::new(api(&net, 0), crate::relay::HISTORY, Fault::Refuse(ErrorCode::Pruned));
-    let draft = "payment draft day.csv --from bank/account.json --out draft";
+    // Once another block has come, the search for edited rows needs a statement, which this relay refuses.
+    let draft = "payment draft day.csv --from bank/account.json --out draft --allow-duplicates";
     assert_eq!(sandbox.ok(&format!("{draft} --node {}", gone.url))["earlier"], 1);
 }
 
