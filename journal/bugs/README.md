@@ -5,6 +5,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [One node's refusal ended `account follow` in an outage](a-refusal-hid-an-outage.md)
 - [A stranger's memo ran as a formula, stopped a booking, or split a line](a-strangers-memo-was-more-than-text.md)
 - [A newcomer counted one that never started as reached](absent-newcomer-counted.md)
+- [A transaction that an accepted hold had paid got RJCT](accepted-hold-got-a-rejection.md)
 - [Two messages advised a step that paid twice](advice-that-paid-twice.md)
 - [A burst's harm outlasted it](after-a-burst.md)
 - [`checkpoint prove` failed through a node of release 0.1](anchor-below-the-checkpoint.md)
@@ -50,6 +51,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A row of dead leaders halts a live quorum](dead-leaders.md)
 - [A report into a dead pipe removed the note of a transfer](dead-reader-forgot-a-transfer.md)
 - [Lines that a dead reader had taken were never sent again](dead-reader-lost-payments.md)
+- [A misnamed column in the directory paid another bank](directory-dropped-a-misnamed-column.md)
 - [An honest lane was shut out while blocks were late](distrusted-lane-shut-out.md)
 - [`payment draft --from wallet/account.json` stopped with `pruned`](draft-ignored-the-wallets-record.md)
 - [A draft from `wallet/account.json` used another user's record](draft-used-another-users-record.md)

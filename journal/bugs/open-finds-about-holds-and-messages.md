@@ -3,9 +3,7 @@
 **Found by** a tester of clients, on real processes. Each showed at least twice, and not without its trigger.
 
 - The repeat of a hold that was declined calls it held. Python says the same of one that has ended, and a draft of such a hold succeeds.
-- A pacs.008 transaction whose hold was accepted gets `RJCT`.
 - A transaction can be signed after its `RjctTm`.
-- The gateway's directory drops a column that it does not know, so a misnamed one pays another bank.
 - A dry run passes the rows of a suspended sender.
 
 No fix is in, and none has a test yet.

@@ -80,6 +80,7 @@ fn currency(terms: Option<AssetTerms>, given: Option<&str>) -> Result<Currency> 
 fn read(path: &Path) -> Result<Directory> {
     let mut directory = Directory::default();
     table::read(path, Columns { required: &["agent", "account"], quantity: None }, |row| {
+        row.require_only(&["agent", "account", "clearing_system", "name", "comment"])?;
         let (agent, system) =
             (row.get::<String>("agent")?, row.optional::<String>("clearing_system")?);
         let added = directory.insert(&agent, system.as_deref(), row.get("account")?);

@@ -42,29 +42,38 @@ pub struct Proved {
     pub outcome: Outcome,
 }
 
+impl Proved {
+    fn may_pay(&self) -> bool {
+        matches!(self.outcome, Outcome::Settled | Outcome::Held)
+    }
+}
+
 /// What the chain has proved of an instruction's reference.
 #[derive(Debug, Clone)]
 pub enum Ending {
     Own(Proved),
-    /// Another order has it. That order must be given if it has settled.
+    /// Another order has it. That order must be given if it has settled or is held. The outcome of a
+    /// hold is its end, once it has one.
     Other(Proved, Option<Box<Order>>),
 }
 
 impl Instruction {
-    /// `None` if a payment has settled under its reference that may or may not be this one.
+    /// `None` if its reference has a payment that may or may not be this one, or an open hold that may
+    /// yet pay it.
     pub fn status(&self, ending: Ending) -> Option<Status> {
         let (proved, cause) = match ending {
-            Ending::Other(first, order) if first.outcome == Outcome::Settled => {
-                let cause = "another payment has settled under its UETR or TxId";
-                return Some(match self.intent.is_met_by(&order.expect("it has settled"))? {
-                    true => Status::Settled(first),
-                    false => Status::Rejected(Code::Duplicate.because(cause), Some(first)),
-                });
+            Ending::Other(first, order) if first.may_pay() => {
+                let cause = "another payment has its UETR or TxId";
+                return match self.intent.is_met_by(&order.expect("it may pay"))? {
+                    true => (first.outcome == Outcome::Settled).then_some(Status::Settled(first)),
+                    false => Some(Status::Rejected(Code::Duplicate.because(cause), Some(first))),
+                };
             }
             Ending::Own(proved) | Ending::Other(proved, _) => match proved.outcome {
                 Outcome::Settled => return Some(Status::Settled(proved)),
                 Outcome::Rejected(reason) => (Some(proved), refusal(reason, &ending)),
-                Outcome::Held | Outcome::Declined | Outcome::Expired => {
+                Outcome::Held => return None,
+                Outcome::Declined | Outcome::Expired => {
                     (Some(proved), Code::Duplicate.because("a hold has used its UETR or TxId"))
                 }
             },
@@ -78,7 +87,7 @@ impl Instruction {
         let mut order = Order { details: self.details.clone(), ..bare };
         if order.id() == first.id {
             return Some(Ending::Own(first));
-        } else if first.outcome != Outcome::Settled {
+        } else if !first.may_pay() {
             return Some(Ending::Other(first, None));
         }
         // It may have been paid before it became too late, and release 0.4.0 wrote no mark.
@@ -95,7 +104,9 @@ impl Intent {
     /// Another gateway may have another directory. So no answer that rests on the directory is ever
     /// "no", since that could follow a "yes".
     fn is_met_by(&self, order: &Order) -> Option<bool> {
-        let (Action::Pay { receiver, amount }, Some(own)) = (&order.action, &self.summary) else {
+        let (Action::Pay { receiver, amount } | Action::Hold { receiver, amount, .. }, Some(own)) =
+            (&order.action, &self.summary)
+        else {
             return Some(false);
         };
         let has_receiver = self.receiver == Some(*receiver);

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::ZonedDateTime;
 use keyturn_api::limits::COMMIT_TIMEOUT;
-use keyturn_chain::{Action, Outcome, Reference};
+use keyturn_chain::{Action, Reference};
 use keyturn_client::{Paid, Record, ReferenceText};
 use keyturn_iso20022::{Currency, Ending, Instruction, MAX_BYTES, Message, Proved, Scheme, Status};
 use keyturn_payments::period::now_ms;
@@ -100,10 +100,7 @@ impl App {
         let logged = self.logged(asked).await?;
         let known = Vec::from_iter(plan.iter().map(|it| {
             let spelled = it.as_spelled.and_then(|it| logged.get(&it));
-            logged
-                .get(&it.reference)
-                .or(spelled.filter(|it| it.outcome == Outcome::Settled))
-                .copied()
+            logged.get(&it.reference).or(spelled.filter(|it| !it.outcome.is_rejected())).copied()
         }));
         match objection {
             Some(cause) if known.contains(&None) => Err(Refusal::malformed(cause)),
@@ -173,7 +170,8 @@ impl App {
     }
 
     async fn status(&self, instruction: Instruction, first: Record) -> Answer<Status> {
-        let proved = Proved { id: first.id, height: first.height, outcome: first.outcome };
+        let present = self.up_to_date(first).await?;
+        let proved = Proved { id: first.id, height: first.height, outcome: present.outcome };
         let ending = match instruction.ending(self.teller().account(), proved) {
             Some(ending) => ending,
             None => {
@@ -182,10 +180,10 @@ impl App {
             }
         };
         instruction.status(ending).ok_or_else(|| {
-            conflict(&first, instruction.reference).with(|body| {
+            conflict(&present, instruction.reference).with(|body| {
                 body.error.message = format!(
-                    "the payment {} has a transaction's reference and amount, and may or may not be \
-                     for the same bank. Look it up, and send the other transactions again without it",
+                    "the order {} has a transaction's reference and amount, but is still held, or may \
+                     be another payment. Look it up, and send the other transactions again without it",
                     first.id
                 );
             })

@@ -54,13 +54,7 @@ impl Terms {
     pub fn from_csv(network: Hash, name: &str, settler: AccountId, csv: &Path) -> Result<Self> {
         let columns = Columns { required: &COLUMNS, quantity: Some("amount") };
         let legs = table::read(csv, columns, |row| {
-            // A spreadsheet can end each line with a separator.
-            let is_unknown = |cell: &(&str, &str)| *cell != ("", "") && !COLUMNS.contains(&cell.0);
-            if let Some((name, _)) = row.cells().find(is_unknown) {
-                return Err(Error::bad_input(format_args!(
-                    "the column \"{name:.80}\" is not known"
-                )));
-            }
+            row.require_only(&COLUMNS)?;
             row.require_uncut(|last| last == "amount")?;
             Ok(Part { from: row.get("from")?, to: row.get("to")?, amount: row.get("amount")? })
         })?;

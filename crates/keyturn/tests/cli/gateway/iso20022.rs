@@ -308,3 +308,44 @@ fn known_limit_a_transaction_meets_a_payment_under_its_short_bic_that_is_under_w
     sandbox.run("payment submit draft");
     assert_eq!(balance(&sandbox), 900, "both have paid");
 }
+
+#[test]
+fn a_transaction_under_the_reference_of_a_hold_has_the_status_of_its_end() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
+    let uetr = "3f2b8c1e-7a45-4d09-9b6e-000000000001";
+    let by_id = message(&[(1, "1")]).replace(uetr, "");
+    for (name, text, end, status) in [
+        (uetr, message(&[(1, "1")]), "accept", "ACSC"),
+        ("AAAADEFF/TX-1", by_id.clone(), "accept", "ACSC"),
+        ("AAAADEFFXXX/TX-2", by_id.replace("TX-1", "TX-2"), "decline", "RJCT AM05"),
+    ] {
+        let hold = ok(gateway.pay(&with(&order(name, 100), "hold", 600)))["id"].take();
+        assert_eq!(refused(409, "conflict", post(&gateway, &text))["first"]["outcome"], "held");
+        assert_eq!(statuses(&gateway, &text.replace(">1</Intr", ">2</Intr")), "RJCT AM05");
+        sandbox.ok(&format!("hold {end} {} --from test:1", hold.as_str().unwrap()));
+        assert_eq!(statuses(&gateway, &text), status);
+    }
+    assert_eq!(balance(&sandbox), 800);
+}
+
+#[test]
+fn a_directory_with_a_column_that_is_not_known_is_refused() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let id = sandbox.ok("account show test:1")["id"].take();
+    let options = "--from bank --currency EUR --directory agents.csv";
+    let write = |header: &str, cell: &str| {
+        let text = format!("agent,account,{header}\n12000,{id},{cell}\n");
+        std::fs::write(sandbox.path("agents.csv"), text).unwrap();
+    };
+    for (header, cause) in [("ClrSysId", "\"clrsysid\" is not known"), ("", "has no name")] {
+        write(header, "ATBLZ");
+        // With a directory that it takes, it fails later, at an address that is in use.
+        let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let listen = format!("--token-file token --listen {}", taken.local_addr().unwrap());
+        let said = sandbox.fails("bad_input", &format!("gateway {options} {listen}"));
+        assert!(said.contains(cause), "{said}");
+    }
+    write("Name,Clearing System,", "Alder,ATBLZ,");
+    Gateway::start(&sandbox, options);
+}

@@ -162,6 +162,21 @@ impl Row<'_> {
         Ok(())
     }
 
+    /// Fails if the file has a column that is not `known`, which may be a misnamed one.
+    pub fn require_only(&self, known: &[&str]) -> Result<()> {
+        // A spreadsheet can end each line with a separator.
+        match self.cells().find(|cell| *cell != ("", "") && !known.contains(&cell.0)) {
+            None => Ok(()),
+            Some(("", cell)) => {
+                Err(self.error(format_args!("the column of \"{cell:.80}\" has no name")))
+            }
+            Some((name, _)) => Err(Error::bad_input(format_args!(
+                "the column \"{name:.80}\" is not known; the known ones are {}",
+                known.join(", ")
+            ))),
+        }
+    }
+
     /// Fails if the number in `column` may go on in the next cell, as `5,200` does among commas.
     pub fn require_unsplit(&self, column: &str) -> Result<()> {
         match self.cells().skip_while(|&(name, _)| name != column).nth(1) {
