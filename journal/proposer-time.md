@@ -33,6 +33,7 @@ The first form of that rule asked only for the lack of a common time. A second r
 That rule helps only if the nodes agree on the disarray. In seed 13001986 three of six clocks were wrong, and a liar told each peer another clock, so some had a common time and some had none.
 All five honest voters were needed, each side refused the other's blocks, and the timeouts grew until a height took over 30 s. A voter that hears a third of the weight disagree with its time now only doubts such a block,
 and prepares it once a third has. Where dates are promised, that third includes a right clock that has made the test itself. Doubting every wrong time would be less code, but a leader with a wrong clock would then cost a timeout.
+A voter [now also doubts](bugs/slow-clock-beside-a-lost-link.md) while it hears too few clocks that agree with its own.
 
 ## What it costs
 

@@ -366,6 +366,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A pruning node left the blocks that it skipped out of its archive](skipped-bodies-miss-the-archive.md)
 - [Some skipped bodies reach the archive only by `mend_from`](skipped-bodies-out-of-reach.md)
 - [Two runs on one machine both reported `paid_now`](slot-taken-after-the-search.md)
+- [One slow clock beside a lost link stalled blocks and misdated payments](slow-clock-beside-a-lost-link.md)
 - [A needed voter's slow clock halted the chain for a whole turn of the committee](slow-clock-refused-a-whole-turn.md)
 - [A validator with a slow signer cast no votes, and said that it voted](slow-signer-raised-no-alert.md)
 - [A flood leaves a slow validator behind](slow-validator-under-a-flood.md)

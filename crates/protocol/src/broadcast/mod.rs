@@ -17,7 +17,7 @@ pub use item::{Item, Phase, Step};
 use keyturn_chain::{Round, ValidatorId};
 use keyturn_governance::Leaders;
 pub use sources::{Neighbour, Sources};
-pub use subscribers::{Haste, Subscribers};
+pub use subscribers::{Haste, Subscribers, send_bundled};
 
 /// How a committee is split.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -107,7 +107,7 @@ impl Subscribers {
             None => item.phase().height >= from,
         };
         let missed = self.held.values().flat_map(|held| &held.items).filter(is_missed);
-        send(missed.cloned().collect(), &BTreeSet::from([peer]), fx);
+        send_bundled(missed.cloned().collect(), &BTreeSet::from([peer]), fx);
     }
 
     /// Whether a peer that asks for this node's `count` votes has not been sent just those before.
@@ -171,13 +171,13 @@ impl Subscribers {
     pub fn act(&mut self, fx: &mut Effects) {
         if self.due.take_if(|due| fx.reached(*due)).is_some() {
             self.needed = 0;
-            send(std::mem::take(&mut self.waiting), &self.of_column, fx);
+            send_bundled(std::mem::take(&mut self.waiting), &self.of_column, fx);
         }
     }
 }
 
 /// A message holds items of one kind, since a link lets votes overtake batches.
-fn send(mut items: Vec<Item>, peers: &BTreeSet<ValidatorId>, fx: &mut Effects) {
+pub fn send_bundled(mut items: Vec<Item>, peers: &BTreeSet<ValidatorId>, fx: &mut Effects) {
     let kind = |item: &Item| item.phase().step.min(Step::Prepare);
     items.sort_by_key(kind);
     let mut items = items.into_iter().peekable();

@@ -3,7 +3,7 @@
 //! Validators tell each other their clocks. A node goes by its own, unless the common time shows that
 //! to be wrong.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keyturn_chain::{Committee, ValidatorId};
@@ -124,12 +124,20 @@ impl Clocks {
         self.are_scattered && self.hears_quorum
     }
 
-    /// Whether the clocks that disagree with this node's corrected one weigh a third of `committee`.
-    pub fn is_disputed(&self, committee: &Committee) -> bool {
-        let corrected = Reading(self.own.0 + i128::from(self.correction_ms()));
+    /// Whether the clocks that agree with this node's corrected one are a quorum of `committee`.
+    pub fn is_confirmed(&self, committee: &Committee) -> bool {
         let heard = self.peers.iter().chain(self.me.iter().map(|me| (me, &self.own)));
-        let far = heard.filter(|(_, clock)| !clock.is_within(CLOCK_SPREAD, corrected));
-        !committee.weight_of(far.map(|(id, _)| *id)).is_under_a_third_of(committee.total_weight())
+        let near = heard.filter(|(_, clock)| self.agrees_with(**clock));
+        committee.is_quorum(committee.weight_of(BTreeSet::from_iter(near.map(|(id, _)| *id))))
+    }
+
+    /// The peers whose clocks disagree with this node's corrected one.
+    pub fn dissenters(&self) -> impl Iterator<Item = ValidatorId> {
+        self.peers.iter().filter(|(_, clock)| !self.agrees_with(**clock)).map(|(id, _)| *id)
+    }
+
+    fn agrees_with(&self, clock: Reading) -> bool {
+        clock.is_within(CLOCK_SPREAD, Reading(self.own.0 + i128::from(self.correction_ms())))
     }
 
     pub fn hears_quorum(&self) -> bool {

@@ -85,10 +85,18 @@ impl Calendar<'_> {
         if is_far && must_be_near { self.objection(stamp) } else { Date::Taken }
     }
 
-    /// Among many wrong clocks, a liar can show voters different common times. If each side then
-    /// refused the other's blocks, no fast round would decide.
+    /// A voter that hears few clocks may have a wrong one, and a liar can show voters different common
+    /// times. If each side then refused the other's blocks, no fast round would decide.
     fn objection(&self, stamp: Stamp) -> Date {
-        if self.clocks.is_disputed(self.committee) { Date::InDoubt(stamp) } else { Date::Refused }
+        if self.clocks.is_confirmed(self.committee) { Date::Refused } else { Date::InDoubt(stamp) }
+    }
+
+    /// Whether a quorum's clocks show that `dating` would give payments too early a time.
+    pub fn backdates(&self, dating: Dating) -> bool {
+        let lag_ms = self.clocks.corrected_ms(self.now).saturating_sub(self.earliest_ms);
+        matches!(dating, Dating::Earliest)
+            && ms(lag_ms) > CLOCK_SLACK
+            && self.clocks.is_confirmed(self.committee)
     }
 
     /// Whether payments wait, since the block would date them too early. Before protocol version 5 the

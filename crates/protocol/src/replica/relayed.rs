@@ -5,6 +5,7 @@ use keyturn_chain::{Ballot, ValidatorId, Vote};
 use super::Replica;
 use super::check::Proposed;
 use super::receive::is_oversized;
+use super::rounds::Rounds;
 use super::tuning::FAR_BEHIND_BLOCKS;
 use crate::broadcast::{Haste, Item, Phase, Step, is_relayed};
 use crate::effects::to;
@@ -27,10 +28,12 @@ impl Replica {
             let committee = self.rounds.as_ref().map(|rounds| &rounds.vote_set.committee);
             // What is far ahead is dropped, so that a forged vote is soon found out.
             let is_asked = self.cx.sources.accepts(relay, origin)
-                && committee.is_some_and(|committee| committee.member(origin).is_some())
                 && phase.height <= self.open_height() + FAR_BEHIND_BLOCKS
                 && is_relayed(phase.round);
-            if !is_asked {
+            let is_awaited = |it: &Rounds| it.is_reassurance(relay, item, &self.cx);
+            if committee.is_none_or(|committee| committee.member(origin).is_none())
+                || !(is_asked || self.rounds.as_ref().is_some_and(is_awaited))
+            {
                 continue;
             }
             self.cx.sources.saw_relayed(item, relay, self.cx.fx.now);

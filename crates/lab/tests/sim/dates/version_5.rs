@@ -156,3 +156,51 @@ fn raising_the_version_ends_the_wait_for_the_time_to_catch_up() {
     network.propose(Change::Version(ProtocolVersion::V5), None);
     assert!(pay(&mut network, 0) < seconds(3));
 }
+
+/// Validator 3 of four is down, the clock of 2 is slow, and the link between 1 and 2 has failed.
+fn with_a_slow_clock_beside_a_lost_link() -> Simulation {
+    let mut network = started(4, &[0, 0, -2 * DAY_MS]);
+    network.wait_for(|network| (0..4).all(|node| network.holds_seat(node)));
+    network.kill(3);
+    network.impose(Rule::new(1, 2, Effect::Sever).both_ways());
+    network.run_for(seconds(10));
+    network
+}
+
+#[test]
+fn a_needed_voter_with_a_slow_clock_and_a_lost_link_costs_no_slow_round() {
+    let mut network = with_a_slow_clock_beside_a_lost_link();
+    for _ in 0..60 {
+        network.run_until(network.height().next());
+        assert!(network.header_at(network.height()).round < Round(6));
+        assert!(error(&network) < seconds(5), "{:?}", error(&network));
+    }
+}
+
+/// Pays after a day's halt, while no proposal below `round` arrives. Returns the error of its date.
+fn pay_after_a_halt(mut network: Simulation, round: Round) -> Duration {
+    network.launch_late(DAY);
+    network.impose(Rule::lose(ALL, ALL).only(move |message| {
+        let Message::Consensus(Consensus::Proposal(it)) = message else { return false };
+        it.block.header.height == Height(1) && it.block.header.round < round
+    }));
+    network.start(0..4);
+    network.wait_until_voting(0..4);
+    wait_for_a_payment(&mut network);
+    error(&network)
+}
+
+#[test]
+fn an_honest_leader_puts_no_payment_under_a_time_that_it_knows_to_be_old() {
+    let network = in_version(ProtocolVersion::V5, 4, &[]);
+    assert!(pay_after_a_halt(network, Round(10)) < seconds(5));
+}
+
+#[test]
+#[should_panic(expected = "the payment is dated before the halt")]
+fn known_limit_a_late_rounds_leader_with_a_slow_clock_dates_no_payment_before_a_halt() {
+    let mut network = in_version(ProtocolVersion::V5, 4, &[0, -2 * DAY_MS]);
+    keep_clocks_from(&mut network, 1..2);
+    let error = pay_after_a_halt(network, Round(6));
+    assert!(error < seconds(90), "the payment is dated before the halt");
+}

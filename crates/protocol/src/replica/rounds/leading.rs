@@ -45,8 +45,8 @@ impl Rounds {
             let calendar = self.calendar(cx);
             let slow_rounds = Leaders::FAST_ROUNDS..round;
             let has_failed = self.proposals.keys().any(|earlier| slow_rounds.contains(earlier));
-            let (dating, holds_payments) =
-                (calendar.dating(round, has_failed), calendar.holds_payments());
+            let dating = calendar.dating(round, has_failed);
+            let holds_payments = calendar.holds_payments() || calendar.backdates(dating);
             candidates.retain(|batch| !holds_payments || batch.transfers.is_empty());
             self.building = Some(round);
             cx.fx.task(Task::Build { height, round, dating, candidates });

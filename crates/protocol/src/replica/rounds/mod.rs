@@ -1,6 +1,7 @@
 //! The rounds of one height: takes votes, proposals and blocks to the core, and carries out what it
 //! decides.
 
+mod doubts;
 mod leading;
 mod skipping;
 
@@ -68,6 +69,8 @@ pub struct Rounds {
     /// Whether some lanes have cut.
     has_cuts: bool,
     gave_up: Option<Round>,
+    /// The last round whose prepares this node has shown to those who may doubt its block's date.
+    reassured: Option<Round>,
 }
 
 impl Rounds {
@@ -89,6 +92,7 @@ impl Rounds {
             draft: None,
             has_cuts: false,
             gave_up: None,
+            reassured: None,
         }
     }
 
@@ -331,6 +335,7 @@ impl Rounds {
             }
         }
         self.settle_doubt(cx);
+        self.reassure(cx);
         let outlook = match self.justified() {
             Some(Offered { date: Date::Refused, .. }) => Outlook::Refused,
             Some(Offered { date: Date::InDoubt(_), .. }) => Outlook::InDoubt,
@@ -362,22 +367,6 @@ impl Rounds {
         if votes {
             self.watch_leader(outlook, cx);
         }
-    }
-
-    /// Takes a date that is in doubt once a third of the weight has prepared its block, since one of
-    /// those has a right clock. Until then it is judged again, as more clocks may have come.
-    fn settle_doubt(&mut self, cx: &Context) {
-        let Some(offered @ Offered { date: Date::InDoubt(stamp), .. }) = self.justified() else {
-            return;
-        };
-        let Proposal { round, block, .. } = offered.proposal;
-        let prepares = self.vote_set.weight_on(round, Ballot::Prepare(block));
-        let date = if prepares.is_under_a_third_of(self.vote_set.committee.total_weight()) {
-            self.calendar(cx).judge(stamp)
-        } else {
-            Date::Taken
-        };
-        self.proposals.insert(round, Offered { date, ..offered });
     }
 
     /// Has the block of `round` executed, and tells the core once it is valid and in the record.

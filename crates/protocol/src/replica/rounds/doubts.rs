@@ -1,0 +1,69 @@
+//! How a voter that cannot trust its own clock comes to take a block's date
+//! (journal/bugs/slow-clock-beside-a-lost-link.md).
+
+use keyturn_chain::{Ballot, Statement, ValidatorId};
+use keyturn_consensus::Proposal;
+
+use super::{Offered, Rounds};
+use crate::broadcast::{Item, Phase, Step, send_bundled};
+use crate::replica::Context;
+use crate::replica::dating::Date;
+use crate::replica::tuning::silence;
+
+impl Rounds {
+    /// Takes a date that is in doubt once a third of the weight has prepared its block, since one of
+    /// those has a right clock. Until then it is judged again, as more clocks may have come.
+    pub(super) fn settle_doubt(&mut self, cx: &Context) {
+        let Some(offered @ Offered { date: Date::InDoubt(stamp), .. }) = self.justified() else {
+            return;
+        };
+        let is_vouched_for = self.is_vouched_for(offered.proposal);
+        let date = if is_vouched_for { Date::Taken } else { self.calendar(cx).judge(stamp) };
+        self.proposals.insert(self.round, Offered { date, ..offered });
+    }
+
+    /// Such a voter may have no link to that third. So a leader whose round stands still passes their
+    /// prepares to the peers that have not prepared, and whose clocks differ from its own.
+    pub(super) fn reassure(&mut self, cx: &mut Context) {
+        let is_due = Some(self.leader(self.round)) == cx.me && self.reassured != Some(self.round);
+        let Some(Offered { proposal, .. }) = self.justified().filter(|_| is_due) else { return };
+        if cx.clocks.dissenters().next().is_none()
+            || !self.is_vouched_for(proposal)
+            || !cx.fx.reached(self.heard_at + silence(cx.pacemaker.to_prepared.typical()))
+        {
+            return;
+        }
+        self.reassured = Some(self.round);
+        let (committee, prepare) = (&self.vote_set.committee, self.prepare_of(proposal));
+        let preparers = self.vote_set.preparers(proposal.block);
+        let votes = preparers.iter().flat_map(|id| self.vote_set.statements_of(*id));
+        let mut third = Vec::new();
+        for vote in votes.filter(|vote| vote.statement == prepare) {
+            let weight = committee.weight_of(third.iter().map(Item::origin));
+            if weight.is_under_a_third_of(committee.total_weight()) {
+                third.push(Item::Vote(vote));
+            }
+        }
+        let doubters = cx.clocks.dissenters().filter(|id| !preparers.contains(id));
+        send_bundled(third, &doubters.collect(), &mut cx.fx);
+    }
+
+    /// Whether `item` is such a prepare from the round's leader. It may come before the proposal is verified.
+    pub fn is_reassurance(&self, sender: ValidatorId, item: &Item, cx: &Context) -> bool {
+        let preparing =
+            Phase { height: self.vote_set.height, round: self.round, step: Step::Prepare };
+        sender == self.leader(self.round)
+            && item.phase() == preparing
+            && Some(item.origin()) != cx.me
+            && !cx.clocks.is_confirmed(&self.vote_set.committee)
+    }
+
+    fn is_vouched_for(&self, Proposal { round, block, .. }: Proposal) -> bool {
+        let prepares = self.vote_set.weight_on(round, Ballot::Prepare(block));
+        !prepares.is_under_a_third_of(self.vote_set.committee.total_weight())
+    }
+
+    fn prepare_of(&self, Proposal { round, block, .. }: Proposal) -> Statement {
+        Statement { height: self.vote_set.height, round, ballot: Ballot::Prepare(block) }
+    }
+}
