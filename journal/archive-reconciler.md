@@ -21,7 +21,7 @@ and a new test added a seventh: a node took objects in cold storage for rot, and
 
 "Never change" has one exception. A damaged object is written again with what its name stands for, and for a manifest that may have another quorum's votes.
 
-An audit of two histories fails until a checkpoint chooses. Taking the longer one would pass in silence over the fact that an auditor most needs to hear. `export` still refuses a second history, since it verifies no signature.
+An audit of two histories fails until a checkpoint chooses. Taking the longer one would pass in silence over the fact that an auditor most needs to hear. `export` still refuses a second history, since it takes no checkpoint.
 
 ## The reconciler
 
@@ -78,7 +78,6 @@ under a checkpoint, and that a failure names what is lacking. The one piece that
 ## What is left
 
 - A look-up in an epoch whose table is not in memory lists its folder first, and one in the old layout asks for each index page under the new name first. Each is one more round trip.
-- A listing cannot show that a short export of an open epoch is of another history than a longer run. The longer counts, unless a checkpoint names the other.
 - Old parts that a repair has made useless, and those of exports of an open epoch, stay for good, since nothing deletes.
 - A copy that already holds an epoch, and stands in the archive's place only within one pass, goes unseen. That is as if the archive had lost the epoch just after it was read.
 - The simulator's histories have one committee, no references and no snapshot but the genesis accounts, and its parts are small. Real processes and the crate's other tests cover those.

@@ -65,6 +65,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Lying lanes delayed twice as many payments as in release 0.2](empty-cut-ahead.md)
 - [A frozen node held up every read of an ended hold](ended-hold-waited-for-a-frozen-node.md)
 - [Any error turned a holder's check off](error-turns-check-off.md)
+- [An export stored a liar's objects, and those hid the true ones](export-believed-its-node.md)
 - [An export left out bodies without signatures](export-left-out-unsigned-bodies.md)
 - [An export misjudged a stranded node, and a slow one](export-misjudged-its-node.md)
 - [What an export of release 0.2 added was hidden by a later part](export-of-0.2-hidden-by-a-part.md)
@@ -355,6 +356,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Terms that "never will" settle were settled](settled-terms-were-called-impossible.md)
 - [Nodes that fetch the same skipped epoch call their archive damaged](shared-fetch-raises-false-damage.md)
 - [Shipped files hid a crash loop, ended a stream, and stranded nodes of 0.3](shipped-files-hid-trouble.md)
+- [A longer run hid a short export of another history](short-export-hid-a-fork.md)
 - [Short halts used up the hold of a long one](short-halts-used-up-the-hold.md)
 - [Signatures were dropped before their upload](signatures-dropped-before-upload.md)
 - [A signer told its operator of keys in its memory, not of its files](signer-answers-from-memory.md)

@@ -6,6 +6,8 @@ use std::ops::Range;
 use keyturn_chain::{Ballot, Body, Certificate, Header, HeaderRun, Height, Schedule, decode};
 use keyturn_crypto::Hash;
 
+use crate::Supply;
+
 pub fn wrong(what: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("it holds another {what}"))
 }
@@ -47,6 +49,12 @@ impl<'a> Certifier<'a> {
     pub fn verify(&self, height: Height, certificate: &Certificate) -> io::Result<()> {
         let verified = self.schedule.verify_commit(&self.header(height).0, certificate);
         verified.map(drop).map_err(|_| wrong("block's certificate"))
+    }
+
+    /// Those certificates of `supply` whose signatures verify.
+    pub fn verified<'s>(&'s self, mut supply: Supply<'s>) -> Supply<'s> {
+        let verify = |height, bytes: &[u8]| self.verify(height, &self.of_block(height, bytes)?);
+        Box::new(move |key, _| supply(key, &mut |key, bytes| verify(Height(key), bytes)))
     }
 
     fn header(&self, height: Height) -> &(Header, Hash) {

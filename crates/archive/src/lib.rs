@@ -34,7 +34,7 @@ mod worker;
 pub use archive::{Archive, Lineage};
 pub use bucket::{Bucket, Read, Store, Traffic};
 pub use catalog::{Catalog, Inventory};
-pub use checks::verified_body;
+pub use checks::{Certifier, verified_body};
 pub use claim::{Mark, keeps};
 pub use clouds::{Cloud, Variables};
 pub use connection::Access;

@@ -1,16 +1,20 @@
-//! Copies a node's history into an archive. It verifies no signature: an audit of the archive does.
+//! Copies a node's history into an archive. It verifies all that it writes against the genesis, since
+//! nothing in an archive is ever replaced, and a false object would hide the true one.
 
 use std::io;
 use std::iter::Sum;
 use std::ops::RangeInclusive;
 
-use keyturn_archive::{Archive, Catalog, Kind, RunId, agree, any_of, if_intact, is_cold};
-use keyturn_chain::{Checkpoint, Committee, Genesis, HeaderRun, Height};
+use keyturn_archive::{
+    Archive, Catalog, Certifier, Kind, RunId, agree, any_of, if_intact, is_cold,
+};
+use keyturn_chain::{Checkpoint, Genesis, HeaderRun, Height, Schedule, decode};
+use keyturn_ledger::{Restore, SnapshotError};
 use rangemap::RangeSet;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use serde::Serialize;
 
-use crate::{BlockTally, Meter, NodeSource, Source};
+use crate::{BlockTally, Fault, Meter, NodeSource, Source};
 
 /// Epochs are written this many at a time, so that a stopped export leaves few gaps.
 const WINDOW_EPOCHS: u64 = 4;
@@ -66,25 +70,20 @@ pub fn export(
         require_same_history(node, &mut catalog, last)?;
     }
     if selection.bodies && first == 0 {
-        let block = Checkpoint { height: Height::GENESIS, hash: archive.network() };
-        let accounts = node.supply(Kind::Snapshots, block);
-        match archive.copy_snapshot(block, (accounts, None), &mut |_, _| Ok(())) {
-            Ok(false) => return Err(io::Error::other("the node lacks the genesis accounts")),
-            Err(error) if !is_cold(&error) => return Err(error),
-            _ => {}
-        }
+        export_genesis_accounts(node, archive, genesis)?;
     }
     if end == Height::GENESIS {
         return Ok(Exported::default());
     }
     // An epoch's last block may call for a committee, without which no node can take that epoch.
     let reached = epochs.of(epochs.last(last).min(node.head()).next());
-    export_handovers(node, &catalog, first..=reached)?;
+    let schedule = export_handovers(node, (&catalog, genesis), first..=reached)?;
     let meter = Meter::new(end.since(epochs.start(first)), progress);
     let export_window = |start: u64| {
         let window = start..(start + WINDOW_EPOCHS).min(last + 1);
-        let each =
-            window.into_par_iter().map(|epoch| export_epoch(node, &catalog, selection, epoch));
+        let each = window
+            .into_par_iter()
+            .map(|epoch| export_epoch(node, (&catalog, &schedule), selection, epoch));
         let exported = each.sum::<io::Result<Exported>>()?;
         meter.count(exported.headers);
         Ok(exported)
@@ -96,7 +95,7 @@ fn run_of(node: &NodeSource, epoch: u64) -> io::Result<HeaderRun> {
     node.run(epoch).map_err(|fault| io::Error::other(fault.of(format_args!("epoch {epoch}"))))
 }
 
-/// Nothing has verified what the node says, so an export adds no second history to an archive.
+/// Whoever has a past quorum's keys can sign another history, so an export adds no second one.
 fn require_same_history(node: &NodeSource, catalog: &mut Catalog, last: u64) -> io::Result<()> {
     let epochs = catalog.epochs();
     catalog.follow_own(|epoch| Some(RunId::of(epochs, &node.run(epoch.min(last)).ok()?).last))?;
@@ -111,52 +110,71 @@ fn require_same_history(node: &NodeSource, catalog: &mut Catalog, last: u64) -> 
     Ok(())
 }
 
-/// Copies the handovers to the committees that start in the epochs `wanted`. Five years of them take
-/// gigabytes, so it fetches none that is before those epochs or that the archive has.
+fn export_genesis_accounts(
+    node: &NodeSource,
+    archive: &Archive,
+    genesis: &Genesis,
+) -> io::Result<()> {
+    let mut state = None;
+    let mut check = |key: u64, bytes: &[u8]| {
+        let part: Vec<u8> = decode(bytes)?;
+        let Some(index) = (key as u32).checked_sub(1) else {
+            return Restore::new(genesis, decode(&part)?, None).map(|it| state = Some(it));
+        };
+        // This keeps no accounts in memory.
+        let state = state.as_mut().expect("the manifest is checked first");
+        match state.manifest().check_accounts(index, &part) {
+            Err(SnapshotError::NoSuchChunk(_)) => state.add(index, &part),
+            checked => checked,
+        }
+    };
+    let check = &mut |key, bytes: &[u8]| check(key, bytes).map_err(keyturn_storage::damaged);
+    let block = Checkpoint { height: Height::GENESIS, hash: archive.network() };
+    match archive.copy_snapshot(block, (node.supply(Kind::Snapshots, block), None), check) {
+        Ok(false) => {
+            Err(io::Error::other("the node lacks the genesis accounts, or gives false ones"))
+        }
+        Err(error) if !is_cold(&error) => Err(error),
+        _ => Ok(()),
+    }
+}
+
+/// Verifies the committees up to the epochs `wanted`, and copies the handovers to those that start in
+/// them. Five years of handovers take gigabytes, so it asks the node only for those past the archive's.
 fn export_handovers(
     node: &NodeSource,
-    catalog: &Catalog,
+    (catalog, genesis): (&Catalog, &Genesis),
     wanted: RangeInclusive<u64>,
-) -> io::Result<()> {
-    let epochs = catalog.epochs();
-    let before = node.committee_at(epochs.start(*wanted.start()).back(1)).map_or(0, |it| it.number);
-    let reached = committee_reached(node, catalog, before, *wanted.start())?;
-    for handover in node.handovers_after(reached) {
+) -> io::Result<Schedule> {
+    let mut schedule = Schedule::new(genesis).map_err(io::Error::other)?;
+    for epoch in catalog.handover_epochs().into_iter().filter(|epoch| epoch <= wanted.end()) {
+        // One that no header names may be left of blocks that all nodes then lost.
+        let Ok(Some(named)) = catalog.named_committee(epoch) else { break };
+        let held = catalog.handover(epoch).ok().filter(|it| it.committee.hash() == named);
+        if named != schedule.newest().hash()
+            && held.is_none_or(|it| schedule.hand_over(&it).is_err())
+        {
+            break;
+        }
+    }
+    for handover in node.handovers_after(schedule.newest().number) {
         let handover = handover.map_err(io::Error::other)?;
-        let epoch = epochs.of(handover.committee.first_height);
+        let epoch = catalog.epochs().of(handover.committee.first_height);
         if epoch > *wanted.end() {
             break;
-        } else if handover.committee.hash() != handover.header.next_committee {
-            let height = handover.header.height;
-            let cause = format!("the node gives another committee than block {height} names");
-            return Err(io::Error::other(cause));
-        } else if wanted.contains(&epoch) {
+        }
+        let what = format_args!("the node's handover to epoch {epoch}");
+        schedule.hand_over(&handover).map_err(|it| io::Error::other(Fault::from(it).of(what)))?;
+        if wanted.contains(&epoch) {
             catalog.archive().add_handover(&handover)?;
         }
     }
-    Ok(())
-}
-
-/// The last committee to which the archive's handovers lead with no gap, from the committee numbered
-/// `before` that ends before `epoch` or runs into it. If there is a gap, that is `before`.
-fn committee_reached(
-    node: &NodeSource,
-    catalog: &Catalog,
-    before: u32,
-    epoch: u64,
-) -> io::Result<u32> {
-    let mut held = catalog.handover_epochs();
-    held.retain(|&start| start >= epoch);
-    let last = held.last().and_then(|&start| catalog.handover(start).ok());
-    // It may be left of blocks that all nodes then lost.
-    let is_true = |it: &Committee| node.committee_at(it.first_height).is_none_or(|own| own == *it);
-    let reached = last.map(|it| it.committee).filter(is_true).map(|it| it.number);
-    Ok(reached.filter(|&number| number == before + held.len() as u32).unwrap_or(before))
+    Ok(schedule)
 }
 
 fn export_epoch(
     node: &NodeSource,
-    catalog: &Catalog,
+    (catalog, schedule): (&Catalog, &Schedule),
     selection: &Selection,
     epoch: u64,
 ) -> io::Result<Exported> {
@@ -167,7 +185,11 @@ fn export_epoch(
         Some(held) if end_of(&held).height >= epochs.last(epoch).min(node.head()) => {
             (held, node.head())
         }
-        _ => (run_of(node, epoch)?, epochs.last(epoch)),
+        _ => {
+            let (run, what) = (run_of(node, epoch)?, format_args!("the node's epoch {epoch}"));
+            run.verify(schedule).map_err(|it| io::Error::other(Fault::from(it).of(what)))?;
+            (run, epochs.last(epoch))
+        }
     };
     let (first, last) = (epochs.first_header(epoch).0, end_of(&run));
     // While an epoch is open, each export adds only its new blocks. Once it has ended, all of it goes
@@ -190,9 +212,10 @@ fn export_epoch(
     // The last block's certificate is with the headers.
     let (kind, keys) = (Kind::Certificates, first..last.height.0);
     if !is_whole(kind, keys.clone())? {
-        let supply = supply(kind, selection.certificates);
-        held.certificates -=
-            count(&archive.fill((kind, &blocks), keys, supply, &mut |_, _| Ok(()))?.lacking);
+        let certifier = Certifier::new(&run, schedule);
+        let supply = certifier.verified(supply(kind, selection.certificates));
+        let check = &mut |key, bytes: &[u8]| certifier.of_block(Height(key), bytes).map(drop);
+        held.certificates -= count(&archive.fill((kind, &blocks), keys, supply, check)?.lacking);
     }
     if !is_whole(Kind::Bodies, first..first + headers)? {
         let supply = |kind| supply(kind, selection.bodies);

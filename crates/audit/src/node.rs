@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
 use keyturn_api::{ErrorCode, Health, HistoryKind, STRANDED, Span, Status, paths};
-use keyturn_chain::{Body, Certificate, Committee, Genesis, Handover, HeaderRun, Height};
+use keyturn_chain::{Body, Certificate, Genesis, Handover, HeaderRun, Height};
 use keyturn_client::{Error, Node};
 use keyturn_crypto::Hash;
 use tokio::runtime::{Builder, Runtime};
@@ -165,12 +165,6 @@ impl NodeSource {
     /// The genesis that the node claims.
     pub fn genesis(&self) -> Result<Genesis, Error> {
         self.client.ask(async || self.client.node.genesis().await)
-    }
-
-    /// The committee of the block at `height`, if the node says.
-    pub(crate) fn committee_at(&self, height: Height) -> Option<Committee> {
-        let named = self.client.once(self.client.node.next_committee(height.back(1)));
-        Some(named.ok()?.committee.0)
     }
 
     pub(crate) fn handovers_after(

@@ -112,6 +112,7 @@ impl ArchiveSource {
     /// that file. A bucket charges for each byte, and its nodes scrub it.
     fn checked_run(&self, epoch: u64) -> io::Result<HeaderRun> {
         let (run, epochs) = (self.catalog.run(epoch)?, self.catalog.epochs());
+        self.catalog.require_no_shorter_rival(&run)?;
         let first = epochs.first_header(epoch).0;
         let end = first + run.headers.len() as u64;
         if let Some(height) = self.inventory.unfinished.filter(|&it| epochs.of(it) == epoch) {

@@ -10,6 +10,14 @@ use crate::errors::damaged;
 use crate::names::MANIFESTS;
 use crate::{RunId, agree, if_intact};
 
+fn two_histories(epoch: u64, [one, other]: [Checkpoint; 2]) -> io::Error {
+    let cause = format_args!(
+        "the archive holds two histories of epoch {epoch}, which end with the blocks {one} and \
+         {other}. Choose one by a checkpoint from a source that you trust"
+    );
+    damaged(MANIFESTS, cause)
+}
+
 impl Catalog {
     /// Two last blocks of `epoch`, if it has more than one.
     fn rivals(&self, epoch: u64) -> Option<[Checkpoint; 2]> {
@@ -23,17 +31,31 @@ impl Catalog {
     }
 
     pub(super) fn require_one_history(&self, epoch: u64) -> io::Result<()> {
-        let Some([one, other]) = self.rivals(epoch) else { return Ok(()) };
-        let cause = format_args!(
-            "the archive holds two histories of epoch {epoch}, which end with the blocks {one} and \
-             {other}. Choose one by a checkpoint from a source that you trust"
-        );
-        Err(damaged(MANIFESTS, cause))
+        self.rivals(epoch).map_or(Ok(()), |rivals| Err(two_histories(epoch, rivals)))
+    }
+
+    /// Fails if an export that ends within the epoch of `run` is of another history, and no trusted
+    /// block has chosen. A listing alone does not show that.
+    pub fn require_no_shorter_rival(&self, run: &HeaderRun) -> io::Result<()> {
+        let own = RunId::of(self.epochs(), run);
+        let listed = self.runs.get(&run.epoch).filter(|_| run.epoch >= self.chosen_below);
+        let mut others = Vec::from_iter(listed.into_iter().flatten().filter(|&&id| id != own));
+        if !others.is_empty() {
+            let blocks = if_intact(self.blocks_of(run))?.unwrap_or_default();
+            others.retain(|id| !blocks.contains(&id.last));
+        }
+        for &id in others {
+            if if_intact(self.run_by(id))?.is_some_and(|other| !agree(run, &other)) {
+                return Err(two_histories(run.epoch, [own.last, id.last]));
+            }
+        }
+        Ok(())
     }
 
     /// Leaves out each history that lacks the block `trusted`, if one has it.
     pub fn follow(&mut self, trusted: Checkpoint) -> io::Result<()> {
         let (epochs, epoch) = (self.epochs(), self.epochs().of(trusted.height));
+        self.chosen_below = self.chosen_below.max(epoch);
         // Names alone do not show whether a shorter run is of another history than a longer one.
         let has_several = self.runs.get(&epoch).is_some_and(|ids| ids.len() > 1);
         let Some(fork) = self.fork().or(has_several.then_some(epoch)) else { return Ok(()) };
@@ -109,6 +131,11 @@ impl Catalog {
         run: &HeaderRun,
         height: Height,
     ) -> io::Result<Option<Checkpoint>> {
+        Ok(self.blocks_of(run)?.into_iter().find(|block| block.height == height))
+    }
+
+    /// It gives none unless the archive names their committee.
+    fn blocks_of(&self, run: &HeaderRun) -> io::Result<Vec<Checkpoint>> {
         let committee = match run.epoch.checked_sub(1) {
             None => Some(self.first_committee),
             Some(before) => {
@@ -119,10 +146,10 @@ impl Catalog {
                 }
             }
         };
-        let (Some(committee), mut found) = (committee, None) else { return Ok(None) };
+        let (Some(committee), mut found) = (committee, Vec::new()) else { return Ok(Vec::new()) };
         if self.epochs().of(RunId::of(self.epochs(), run).last.height) == run.epoch {
             run.expand(self.epochs(), committee, |header, hash| {
-                found = found.or((header.height == height).then_some(Checkpoint { height, hash }));
+                found.push(Checkpoint { height: header.height, hash });
             });
         }
         Ok(found)

@@ -25,6 +25,8 @@ pub struct Catalog {
     copies: Vec<Archive>,
     first_committee: Hash,
     is_of_nodes: bool,
+    /// The reader has named a block of this epoch, which fixes all earlier ones.
+    chosen_below: u64,
     /// By epoch, the longest first. The list is empty for an epoch that is only in the old layout.
     runs: BTreeMap<u64, Vec<RunId>>,
     /// By the height of the block before each. The list has that block's hash, as for `runs`.
@@ -37,8 +39,15 @@ impl Catalog {
     pub fn read(copies: Vec<Archive>, genesis: &Genesis) -> io::Result<Self> {
         let (runs, handovers, snapshots) = Default::default();
         let first_committee = genesis.committee().hash();
-        let mut this =
-            Self { copies, first_committee, is_of_nodes: false, runs, handovers, snapshots };
+        let mut this = Self {
+            copies,
+            first_committee,
+            is_of_nodes: false,
+            chosen_below: 0,
+            runs,
+            handovers,
+            snapshots,
+        };
         let (epochs, mut old_runs) = (this.epochs(), Vec::new());
         for copy in this.copies.clone() {
             this.is_of_nodes |= copy.top_names()?.iter().any(|name| name == NODES || name == INDEX);

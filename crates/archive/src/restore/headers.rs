@@ -74,6 +74,9 @@ impl Walk<'_> {
                     None if epoch + 1 == self.end => self.archive.intact_run(epoch)?,
                     None => self.archive.run(epoch)?,
                 };
+                if !self.hidden.contains_key(&epoch) {
+                    self.archive.require_no_shorter_rival(&run)?;
+                }
                 anyhow::Ok((run.verify(self.schedule)?, run))
             };
             let window = (first..end.min(first + WINDOW_EPOCHS)).into_par_iter();

@@ -205,11 +205,7 @@ impl<D: ChainReader + Lineage> Worker<D> {
         checked: &mut Checked,
     ) -> io::Result<()> {
         let (kind, certifier) = (Kind::Certificates, &Certifier::new(run, schedule));
-        let verify =
-            |height, bytes: &[u8]| certifier.verify(height, &certifier.of_block(height, bytes)?);
-        let mut mirrored = self.mirrored(kind, block);
-        let verified: Supply<'_> =
-            Box::new(move |key, _| mirrored(key, &mut |key, bytes| verify(Height(key), bytes)));
+        let verified = certifier.verified(self.mirrored(kind, block));
         let (archive, supply) =
             (self.counted(), any_of([from_disk(&self.disk, kind, block), verified]));
         let check = &mut |key, bytes: &[u8]| certifier.of_block(Height(key), bytes).map(drop);

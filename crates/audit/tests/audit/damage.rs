@@ -93,17 +93,30 @@ fn of_two_histories_in_one_archive_an_audit_passes_only_the_one_that_a_checkpoin
 }
 
 #[test]
-fn an_export_of_lost_blocks_that_ends_within_an_epoch_can_still_be_chosen() {
+fn a_short_export_of_another_history_fails_an_audit_until_a_checkpoint_chooses() {
     let lost = Network::with(26, |height, body| body.clock_ms += u64::from(height.0 >= 24));
-    let archive = Network::new(45).export_into(lost.export().dir);
-    fs::create_dir(archive.dir.path().join("nodes")).unwrap();
-    assert_eq!(archive.verdict(Transfers), None);
-    let checkpoint = Some(Checkpoint::of(&lost.blocks[24].header));
-    let place = Location::Directory(archive.dir.path().into());
-    let source = ArchiveSource::through(&place, &archive.genesis, checkpoint).unwrap();
-    let report =
-        audit(&archive.genesis, &source, Options { checkpoint, ..Options::default() }, &drop);
-    assert_eq!((verdict(&report), report.blocks.0), (None, 26));
+    let longer = Network::new(45);
+    for export in LAYOUTS {
+        let archive = longer.export_into(Network::new(22).export_into(export(&lost).dir).dir);
+        fs::create_dir(archive.dir.path().join("nodes")).unwrap();
+        assert_eq!(archive.verdict(Seals), Some((Bad, 20)));
+        let (both, forked) = (&longer, (Some((Bad, 20)), 19));
+        let choices = [
+            (&lost, 25, (None, 26)),
+            (&longer, 25, (None, 45)),
+            (&longer, 31, (None, 45)),
+            (both, 23, forked),
+            (both, 15, forked),
+        ];
+        for (network, height, expected) in choices {
+            let checkpoint = Some(Checkpoint::of(&network.blocks[height - 1].header));
+            let place = Location::Directory(archive.dir.path().into());
+            let source = ArchiveSource::through(&place, &archive.genesis, checkpoint).unwrap();
+            let options = Options { checkpoint, ..Options::default() };
+            let report = audit(&archive.genesis, &source, options, &drop);
+            assert_eq!((verdict(&report), report.blocks.0), expected, "{height}");
+        }
+    }
 }
 
 #[test]

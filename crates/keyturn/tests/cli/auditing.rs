@@ -109,8 +109,8 @@ fn an_export_fetches_only_the_handovers_that_its_archive_lacks() {
     block_on(net.migrate(Suite::HYBRID, Terms::default())).unwrap();
     assert_eq!(first_asked("--archive files"), "0");
     let lattice = block_on(net.migrate(Suite::LATTICE, Terms::default())).unwrap();
-    let before: u32 = first_asked(&format!("--archive late --from {lattice}")).parse().unwrap();
-    assert_ne!(before, 0);
+    // Only the earlier handovers prove the committee of a late start.
+    assert_eq!(first_asked(&format!("--archive late --from {lattice}")), "0");
     assert_ne!(first_asked("--archive files"), "0");
     assert_eq!(
         sandbox.ok(&format!("{AUDIT} --archive files"))["eras"][2]["from_height"],

@@ -1,7 +1,7 @@
 //! What an export adds to an archive, and what it leaves alone.
 
 use keyturn_api::{Encoded, Handovers};
-use keyturn_chain::{Committee, Handover, Roster};
+use keyturn_chain::{Certificate, Committee, Handover, HeaderRun, Roster};
 
 use super::*;
 use crate::relay::{Fault, Relay};
@@ -21,25 +21,26 @@ fn after_a_handover(sandbox: &Sandbox) -> (Localnet, String, u64) {
 #[test]
 fn an_export_from_a_lying_node_replaces_no_intact_object() {
     let sandbox = Sandbox::new();
-    let (_net, url, _) = after_a_handover(&sandbox);
+    let (_net, url, last) = after_a_handover(&sandbox);
     sandbox.ok(&format!("{EXPORT} {url}"));
+    // With no header that names it, the export takes the handover again.
+    let naming = objects::all(&sandbox, "copy", "headers").into_iter().find(|it| it.0 == last);
+    fs::remove_file(naming.unwrap().1).unwrap();
     let manifests = fs::read_dir(sandbox.path("copy/manifests")).unwrap();
     let read = |path| (fs::read(&path).unwrap(), path);
     let good = Vec::from_iter(manifests.map(|it| read(it.unwrap().path())));
-    // With another committee for that height, the export takes all handovers again.
-    let doubting =
-        Relay::new(&url, "next-committee", Fault::Instead(paths::fill(paths::NEXT_COMMITTEE, 1)));
     let lie = Fault::binary::<Handovers>(|page| {
         for Encoded(Handover { committee, .. }) in &mut page.handovers {
             *committee = Committee::new(Roster { number: 7, ..Roster::clone(committee) });
         }
     });
-    let liar = Relay::new(&doubting.url, "handovers", lie);
+    let liar = Relay::new(&url, "handovers", lie);
     let status = sandbox.run(&format!("{EXPORT} {}", liar.url)).0;
     for (bytes, path) in good {
         assert!(fs::read(&path).unwrap() == bytes, "{path:?} was replaced");
     }
     assert_ne!(status, 0);
+    sandbox.ok(&format!("{EXPORT} {url}"));
     sandbox.ok(&format!("{AUDIT} --archive copy"));
 }
 
@@ -85,19 +86,50 @@ fn a_node_keeps_release_0_2_out_of_a_directory_in_the_old_layout() {
 }
 
 #[test]
-#[should_panic(expected = "the false headers hide the true ones")]
-fn known_limit_an_export_from_a_lying_node_costs_no_audited_block_of_an_open_epoch() {
+fn an_export_from_a_lying_node_costs_no_audited_block_of_an_open_epoch() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&Init { epoch_blocks: Some(100_000), ..quick(1) });
     let url = &net.network.validators[0].api;
     wait_blocks(&net, 0, 3);
     let last = sandbox.ok(&format!("{EXPORT} {url}"))["headers"].take();
     wait_blocks(&net, 0, 3);
-    let lie = Fault::frames::<keyturn_chain::HeaderRun>(|run| {
-        run.headers.last_mut().unwrap().time_ms += 1
-    });
+    let lie = Fault::frames::<HeaderRun>(|run| run.headers.last_mut().unwrap().time_ms += 1);
     let liar = Relay::new(url, paths::RUNS, lie);
     sandbox.run(&format!("{EXPORT} {}", liar.url));
     let (status, _) = sandbox.run(&format!("{AUDIT} --archive copy --to {last}"));
     assert_eq!(status, 0, "the false headers hide the true ones");
+}
+
+#[test]
+fn nothing_that_a_lying_node_gives_keeps_a_later_export_from_passing() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { keep_certificates: true, ..quick(1) });
+    sandbox.ok("localnet migrate --dir net --suite hybrid");
+    let url = &net.network.validators[0].api;
+    let unsealed = Fault::binary::<Handovers>(|page| {
+        page.handovers.iter_mut().for_each(|Encoded(it)| it.seal.statement.round.0 += 1);
+    });
+    let lies = [
+        (paths::RUNS, Fault::frames::<HeaderRun>(|run| run.certificate.statement.round.0 += 1)),
+        ("handovers", unsealed),
+        (paths::CERTIFICATES, Fault::frames::<Certificate>(|it| it.statement.round.0 += 1)),
+        (paths::GENESIS_SNAPSHOT, Fault::frames::<Vec<u8>>(|part| part[40] ^= 1)),
+        // Only the accounts are this long, and their manifest stays true.
+        (
+            paths::GENESIS_SNAPSHOT,
+            Fault::frames::<Vec<u8>>(|part| {
+                part.iter_mut().skip(2_000).take(1).for_each(|byte| *byte ^= 1);
+            }),
+        ),
+    ];
+    let mut believed = Vec::new();
+    for (number, (route, lie)) in lies.into_iter().enumerate() {
+        let (liar, place) = (Relay::new(url, route, lie), format!("--archive copy-{number}"));
+        sandbox.run(&format!("export {place} --node {}", liar.url));
+        sandbox.run(&format!("export {place} --node {url}"));
+        let (status, report) =
+            sandbox.run(&format!("audit --genesis net/genesis.json {place} --depth all"));
+        believed.extend((status != 0).then(|| format!("lie {number}: {}", report["reason"])));
+    }
+    assert_eq!(believed, [""; 0]);
 }
