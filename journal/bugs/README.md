@@ -172,6 +172,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Keys that were lost long before the cut-off still counted as ready](lost-keys-counted-as-ready.md)
 - [One lost link kept a wiped validator out while blocks committed](lost-link-kept-a-wiped-node-out.md)
 - [A lost pass cost three blocks](lost-pass-cost-three-blocks.md)
+- [Low limits on the log held up other payers](low-log-limits-hit-other-payers.md)
 - [After a height of hundreds of rounds, a quorum was slow to go on](many-rounds-slow-a-return.md)
 - [A gateway refused a memo just after the raise to version 5](memo-refused-after-the-raise.md)
 - [A merge of indexes stopped all uploads](merge-stopped-uploads.md)

@@ -19,7 +19,12 @@ pub struct BlockShare {
 
 impl Default for BlockShare {
     fn default() -> Self {
-        let most = Places { transfers: usize::MAX, bytes: usize::MAX, openings: usize::MAX };
+        let most = Places {
+            transfers: usize::MAX,
+            bytes: usize::MAX,
+            openings: usize::MAX,
+            lasting: usize::MAX,
+        };
         Self { most, blocks_since_full: GROWTH_BLOCKS }
     }
 }
@@ -33,17 +38,23 @@ impl BlockShare {
         let Census { capacity, lanes, .. } = census;
         let openings = block.ordered().iter().filter(|(it, _)| is_opening(it)).count();
         let lasting = block.ordered().iter().filter(|(it, _)| it.order.details.created.is_none());
-        let counts =
-            [(lasting.count(), capacity.lasting), (block.ordered().len(), capacity.outcomes)];
-        let fullness =
-            |&(used, limit): &(usize, usize)| ((used as u128) << u64::BITS) / limit as u128;
-        let (payments, room) = counts.into_iter().max_by_key(fullness).expect("there are two");
+        // A long bulk is dropped whole, so room that is too small for one counts as used.
+        let with_slack = |payments| payments + Order::MAX_MEMBERS - 1;
+        // While the log is idle, a node takes a burst that needs several blocks' room in it.
+        let (lasting, log_room) = match lasting.count() {
+            0 => (0, capacity.outcomes),
+            count => (count, capacity.lasting),
+        };
         let measures = [
-            // A long bulk is dropped whole, so room that is too small for one counts as used.
-            (&mut self.most.transfers, payments + Order::MAX_MEMBERS - 1, room),
+            (&mut self.most.transfers, with_slack(block.ordered().len()), capacity.outcomes),
+            (&mut self.most.lasting, with_slack(lasting), log_room),
             (&mut self.most.openings, openings, capacity.openings),
         ];
-        let own = [(held.transfers, answered.transfers), (held.openings, answered.openings)];
+        let own = [
+            (held.transfers, answered.transfers),
+            (held.lasting, answered.lasting),
+            (held.openings, answered.openings),
+        ];
         let (mut is_full, growth) = (false, GROWTH_BLOCKS.min(self.blocks_since_full + 1));
         for ((most, used, limit), (held, answered)) in measures.into_iter().zip(own) {
             let free = (limit - limit / 8).saturating_sub(used.saturating_sub(answered));

@@ -185,7 +185,7 @@ impl Admission {
                     Admissibility::Refused(refusal) => denied.push((member, explain(refusal))),
                 }
             }
-            if !own.contains(&Admissibility::Fit) {
+            if !own.contains(&Admissibility::Fit) || self.waiting.is_on_offer(ticket) {
                 continue;
             }
             if was_offered || self.openings.allows(&transfer) {

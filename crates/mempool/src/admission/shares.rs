@@ -27,6 +27,8 @@ pub struct Places {
     pub transfers: usize,
     pub bytes: usize,
     pub openings: usize,
+    /// The payments with no creation time, which the log must take.
+    pub lasting: usize,
 }
 
 impl std::ops::Add for Places {
@@ -52,20 +54,25 @@ impl Places {
             transfers: combine(self.transfers, other.transfers),
             bytes: combine(self.bytes, other.bytes),
             openings: combine(self.openings, other.openings),
+            lasting: combine(self.lasting, other.lasting),
         }
     }
 
-    /// About what the transfers of `body` have held. It counts no openings.
+    /// About what the transfers of `body` have held. It counts no openings or lasting payments.
     pub fn of_block(body: &Body) -> Self {
         /// What a bulk has of each payment.
         const PAYMENT_BYTES: usize = size_of::<Payment>();
         let transfers = body.transfers.len();
-        Self { transfers, bytes: transfers * PAYMENT_BYTES + body.signature_bytes(), openings: 0 }
+        Self {
+            transfers,
+            bytes: transfers * PAYMENT_BYTES + body.signature_bytes(),
+            ..Self::default()
+        }
     }
 
     #[cfg(test)]
     pub fn one(bytes: usize) -> Self {
-        Self { transfers: 1, bytes, openings: 0 }
+        Self { transfers: 1, bytes, ..Self::default() }
     }
 
     /// The part of `limit` that these take, in the measure in which that is most.
@@ -74,6 +81,7 @@ impl Places {
         part(self.transfers, limit.transfers)
             .max(part(self.bytes, limit.bytes))
             .max(part(self.openings, limit.openings))
+            .max(part(self.lasting, limit.lasting))
     }
 }
 
@@ -124,7 +132,7 @@ impl Shares {
 mod tests {
     use super::*;
 
-    const WINDOW: Places = Places { transfers: 100, bytes: 100_000, openings: 1 };
+    const WINDOW: Places = Places { transfers: 100, bytes: 100_000, openings: 1, lasting: 1 };
 
     fn client(number: u8) -> Client {
         Client::at([192, 0, 2, number].into())

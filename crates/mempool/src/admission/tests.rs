@@ -732,3 +732,33 @@ fn a_bulk_of_too_many_payments_is_refused_before_it_takes_a_place() {
     assert_eq!(entry.results(call), Vec::from_iter(refused));
     assert!(entry.calls[&call].has_ended);
 }
+
+#[test]
+fn a_payment_whose_sender_runs_out_of_room_in_the_log_is_refused_and_stalls_nobody() {
+    let mut entry = Entry::new();
+    entry.census.logs_since = Some(Height(1));
+    let call = entry.send(&[&pay(1, 5)]);
+    entry.admit_all();
+    for _ in 0..6 {
+        entry.commit(&[]);
+        while let Some(check) = entry.admission.take_check(1) {
+            entry.judge(check, vec![Admissibility::Refused(Refusal::LastingLimit)]);
+            entry.admission.confirmed(std::mem::take(&mut entry.doubted), Ok(()));
+        }
+    }
+    assert_eq!(entry.results(call), [(0, Err(ErrorCode::LastingLimit))]);
+    assert_eq!(entry.refusal(), None);
+}
+
+#[test]
+fn a_low_limit_on_the_log_holds_back_lasting_payments_and_no_dated_ones() {
+    for (created, taken) in [(None, 150), (Some(1), 200)] {
+        let mut entry = Entry::new();
+        entry.census.capacity.lasting = 300;
+        entry.commit(&[&pay(255, 5)]);
+        let mut payments = Vec::from_iter((0..200).map(|reference| pay(reference, 5)));
+        payments.iter_mut().for_each(|it| it.order.details.created = created);
+        entry.send(&Vec::from_iter(&payments));
+        assert_eq!(entry.admit_all(), taken);
+    }
+}

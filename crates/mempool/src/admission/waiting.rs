@@ -130,7 +130,8 @@ impl Waiting {
         let (mut transfers, mut open) = (transfers.into_iter().peekable(), 0);
         while let Some((_, next)) = transfers.peek().filter(|_| refusal.is_none()) {
             let (count, openings) = (next.order.member_count(), is_opening(next).into());
-            let places = Places { transfers: count, bytes: size(next), openings };
+            let lasting = next.order.names().filter(|(_, created)| created.is_none()).count();
+            let places = Places { transfers: count, bytes: size(next), openings, lasting };
             let is_too_long = count > Order::MAX_MEMBERS;
             if !is_too_long && !self.window.take(client, places) {
                 break;
@@ -267,6 +268,10 @@ impl Waiting {
         self.current(ticket).map(|attempt| attempt.first_offer.is_some())
     }
 
+    pub fn is_on_offer(&self, ticket: Ticket) -> bool {
+        self.current(ticket).is_some_and(|attempt| attempt.offered_at.is_some())
+    }
+
     /// Whether a denial may be given now. Every denial passes here, since the payment may have a receipt
     /// that the ledger has yet to see, or has forgotten. This asks for what rules out each.
     fn may_deny(&mut self, member: Member, denial: Denial) -> bool {
@@ -334,8 +339,12 @@ impl Waiting {
     pub fn offer_again(&mut self, front: Option<Height>) {
         let is_lost = |at| self.height >= at + REOFFER_BLOCKS && front.is_none_or(|it| at < it);
         let mut lost = Vec::new();
-        for attempt in self.attempts.values_mut() {
+        for (&id, attempt) in &mut self.attempts {
             if attempt.offered_at.is_some_and(is_lost) {
+                // Its sender may have used up its room in the log through other nodes.
+                if attempt.places.lasting > 0 && self.logs_since.is_some() {
+                    self.unchecked.push_back(Ticket { attempt: id, check: attempt.check });
+                }
                 attempt.offered_at = Some(self.height);
                 let clients = attempt.waiters.iter().map(|it| self.requests[&it.request].client);
                 let held = clients.map(|client| self.window.held_by(client).transfers).min();

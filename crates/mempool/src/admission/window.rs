@@ -20,7 +20,8 @@ const STRETCH: f64 = 4.0 / 3.0;
 const DRAINING: f64 = 0.8;
 /// What all lanes together may hold however little blocks carry, as in a halt. In calm times each may
 /// hold on top what recent blocks have not used of this, so that a payroll starts fast.
-const LEAST: Places = Places { transfers: 16_384, bytes: 16 << 20, openings: usize::MAX };
+const LEAST: Places =
+    Places { transfers: 16_384, bytes: 16 << 20, openings: usize::MAX, lasting: usize::MAX };
 
 #[derive(Debug, Default)]
 pub struct Window {
@@ -67,8 +68,10 @@ impl Window {
         limit.zip(self.block_share.most, usize::min)
     }
 
+    /// How many payments of any kind it holds.
     pub fn size(&self) -> usize {
-        self.limit().transfers
+        let Places { transfers, lasting, .. } = self.limit();
+        transfers.min(lasting)
     }
 
     pub fn outstanding(&self) -> Places {
@@ -165,7 +168,7 @@ mod tests {
             held = window.outstanding().transfers;
             let count = held.min(capacity);
             (0..count).for_each(|_| window.release(client(), Places::one(100)));
-            let answered = Places { transfers: count, bytes: 100 * count, openings: 0 };
+            let answered = Places { transfers: count, bytes: 100 * count, ..Places::default() };
             let block = Block { came: took * turn, answered, carried: answered };
             window.note_block(block, BLOCK, LANES);
         }
@@ -204,7 +207,10 @@ mod tests {
     #[test]
     fn an_idle_node_of_a_busy_network_takes_a_fifth_of_its_traffic_at_once() {
         let (mut window, bytes) = (Window::default(), 8000);
-        pass_idle_blocks(&mut window, Places { transfers: 6000, bytes: 6000 * bytes, openings: 0 });
+        pass_idle_blocks(
+            &mut window,
+            Places { transfers: 6000, bytes: 6000 * bytes, ..Places::default() },
+        );
         assert!((0..12_000 / 5).all(|_| window.take(client(), Places::one(bytes))));
     }
 
