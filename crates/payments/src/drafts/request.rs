@@ -46,6 +46,9 @@ impl Request<'_> {
         if let Some(obstacle) = forecast.obstacle(payroll) {
             return Err(obstacle);
         }
+        if purpose == Purpose::SignImplied && !forecast.has_open() {
+            return Err(Error::Duplicate("another run has just made this very payment".into()));
+        }
         if let [only] = &payroll.rows[..]
             && only.reference.is_quoted()
             && forecast.has_open()
@@ -65,7 +68,7 @@ impl Request<'_> {
                 None => rekey = Some(Rekey { reference, keys: new, proofs: Approvals::default() }),
             }
         }
-        let long_blocks = self.long_blocks(light, &keys, is_named)?;
+        let long_blocks = self.long_blocks(light, &keys)?;
         let frozen = light.frozen_record(sender).await?;
         let (sent, is_logged) = (frozen.unwrap_or(account.sent().hash), frozen.is_some());
         let after = (long_blocks.is_some() && !is_logged).then_some(sent);
@@ -73,6 +76,10 @@ impl Request<'_> {
             Some(blocks) => (forecast.height, forecast.height + blocks),
             None => (forecast.through, light.last_valid(forecast.through)),
         };
+        // Only this height tells two drafts of one such payment apart.
+        let spread =
+            if purpose == Purpose::SignImplied { last_valid.since(unpaid_through) / 16 } else { 0 };
+        let last_valid = last_valid.back(rand::random_range(0..=spread));
         if let ([only], false, Some(_)) = (&mut payments[..], is_named, long_blocks) {
             only.reference = History::fresh_reference(sent).to_string();
         }
@@ -135,9 +142,10 @@ impl Request<'_> {
     }
 
     /// For how many blocks the orders are valid, if they are long.
-    fn long_blocks(&self, light: &Light, owner: &Owner, is_named: bool) -> Result<Option<u64>> {
+    fn long_blocks(&self, light: &Light, owner: &Owner) -> Result<Option<u64>> {
+        let is_unnamed = matches!(self.purpose, Purpose::SignImplied | Purpose::SignNew);
         let is_long =
-            owner.sole().is_none() || (!is_named && light.version().has(Rule::LongOrders));
+            owner.sole().is_none() || (is_unnamed && light.version().has(Rule::LongOrders));
         let Some(hours) = self.valid_hours.or(is_long.then_some(JOINT_HOURS)) else {
             return Ok(None);
         };

@@ -2,12 +2,13 @@
 
 use std::path::{Path, PathBuf};
 
-use keyturn_chain::{Action, Height, Order, Reference};
+use keyturn_chain::{Action, Details, Height, Order, Reference};
+use keyturn_client::{Light, ReferenceText};
 use keyturn_payments::drafts::Request;
-use keyturn_payments::{Payroll, Purpose, Row};
+use keyturn_payments::{Error, Payroll, Purpose, Row};
 
 use super::summary::Summary;
-use crate::commands::sending::Sending;
+use crate::commands::sending::{Sending, implied};
 use crate::destination::Destination;
 use crate::failure::Result;
 use crate::output::Report;
@@ -32,15 +33,45 @@ impl Acting {
 
     pub fn run(&self, source: &Source, from: &Party, action: Action) -> Result<Report> {
         let Some(path) = &self.draft else { return self.sending.run(source, from, action) };
-        let (sender, named) = (from.id(&source.roots)?, &self.sending.reference);
-        let reference = named.clone().unwrap_or_else(|| Reference(rand::random()).into());
+        let Sending { reference, again, details, .. } = &self.sending;
+        let (reference, again, details) = (reference.clone(), *again, details.details());
+        let (payroll, purpose) = Single { reference, again, action, details }.name(source, from)?;
+        write_draft(source, from, &payroll, purpose, path)
+    }
+}
+
+/// The one order of a draft, as its user has given it.
+pub(super) struct Single {
+    pub reference: Option<ReferenceText>,
+    pub again: bool,
+    pub action: Action,
+    pub details: Details,
+}
+
+impl Single {
+    /// Gives it the reference that it would have if it were sent at once.
+    pub fn name(self, source: &Source, from: &Party) -> Result<(Payroll, Purpose)> {
+        let Self { reference, again, action, details } = self;
+        let sender = from.id(&source.roots)?;
+        let pays = matches!(action, Action::Pay { .. } | Action::Hold { .. });
+        let (reference, purpose) = match reference {
+            Some(text) => (text, Purpose::Sign),
+            None if pays && !again && !matches!(from, Party::Test(_)) => {
+                let search = &from.search(Height::GENESIS)?;
+                let unused = async |light: Light| {
+                    light.account(sender).await.map_err(Error::of_sender)?;
+                    implied::unused(&light, (sender, search), &action, &details).await
+                };
+                (source.run("the nodes", unused)?.into(), Purpose::SignImplied)
+            }
+            None => (Reference(rand::random()).into(), Purpose::SignNew),
+        };
         let (_, to, amount) =
             Order::new(sender, reference.reference(), Height::GENESIS, action.clone()).effect();
         let mut payroll = Payroll::default();
         let row = Row { line: 1, reference, to, amount, padded: Vec::new() };
-        payroll.push_action(row, action, self.sending.details.details());
-        let purpose = if named.is_some() { Purpose::Sign } else { Purpose::SignNew };
-        write_draft(source, from, &payroll, purpose, path)
+        payroll.push_action(row, action, details);
+        Ok((payroll, purpose))
     }
 }
 

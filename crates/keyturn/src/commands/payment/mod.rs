@@ -9,16 +9,17 @@ mod summary;
 use std::fmt::Write;
 use std::path::PathBuf;
 
-use keyturn_chain::{Amount, Height, Reference};
-use keyturn_client::{AccountFile, Light, ReferenceText};
+use keyturn_chain::{Action, Amount, Height};
+use keyturn_client::{AccountFile, Light, Paid, ReferenceText};
 use keyturn_payments::drafts::{Document, Drafted, Form, NewKeys, Request};
-use keyturn_payments::{Payroll, Purpose, Row, Run, Sending};
+use keyturn_payments::{Payroll, Purpose, Run, Sending};
 use serde_json::json;
 
+use self::act::Single;
 pub use self::act::{Acting, write_draft};
 use self::summary::VOIDING;
 use super::rekeyed::report_change_of_keys;
-use super::sending::report_paid;
+use super::sending::{implied, report_paid};
 use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::operator::grants;
@@ -30,7 +31,7 @@ use crate::source::{Source, verified_report};
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
     /// Write the payments that have not been made yet to a file, unsigned. It needs no key
-    Draft(Draft),
+    Draft(Box<Draft>),
     /// Say in plain words what such a file orders, and who has signed it. It asks no node
     Show(summary::Show),
     /// Check such a file, and add one holder's signatures. It needs no node
@@ -44,7 +45,7 @@ pub enum Command {
 #[derive(Debug, clap::Args)]
 pub struct Draft {
     /// CSV with the columns to,amount,reference
-    #[arg(required_unless_present_any = ["to", "new_keys"], conflicts_with_all = ["to", "amount", "reference", "memo", "created"])]
+    #[arg(required_unless_present_any = ["to", "new_keys"], conflicts_with_all = ["to", "amount", "reference", "again", "memo", "created"])]
     file: Option<PathBuf>,
     /// The sender: an account id, an account file, a wallet, or test:N
     #[arg(long, value_name = "ACCOUNT")]
@@ -55,9 +56,12 @@ pub struct Draft {
     /// Its amount
     #[arg(long, requires = "to")]
     amount: Option<Amount>,
-    /// Its reference [default: a new one, so that each draft is another payment]
+    /// Its reference. With none, an account pays the same amount to the same receiver only once
     #[arg(long, value_name = "TEXT", requires = "to")]
     reference: Option<ReferenceText>,
+    /// Draw a new reference, so that each draft is another payment
+    #[arg(long, requires = "to", conflicts_with = "reference")]
+    again: bool,
     #[command(flatten)]
     details: DetailOptions,
     /// In place of payments, give the account the keys or the holders of this account.json
@@ -105,7 +109,9 @@ impl Command {
 impl Draft {
     fn run(self) -> Result<Report> {
         let (mut payroll, mut out) = (Payroll::default(), Destination::new(&self.out)?);
+        let mut purpose = Purpose::SignNew;
         if let Some(path) = &self.file {
+            purpose = self.options.purpose();
             out = out.apart_from(path)?;
             payroll = self.options.read(self.from.id(&self.source.roots)?, path)?;
         }
@@ -113,29 +119,28 @@ impl Draft {
             if amount == Amount(0) {
                 return Err(failure(BAD_INPUT, "the amount is zero"));
             }
-            let reference = self.reference.clone();
-            let reference = reference.unwrap_or_else(|| Reference(rand::random()).into());
-            let row = Row {
-                line: 1,
-                reference,
-                to: to.id(&self.source.roots)?,
-                amount,
-                padded: Vec::new(),
+            let single = Single {
+                reference: self.reference.clone(),
+                again: self.again,
+                action: Action::Pay { receiver: to.id(&self.source.roots)?, amount },
+                details: self.details.details(),
             };
-            payroll.push(row, self.details.details());
+            (payroll, purpose) = single.name(&self.source, &self.from)?;
         }
         self.options.expected.figures().check(&payroll)?;
-        self.source.run("the nodes", async |light| self.write(&light, &payroll, &out).await)
+        self.source
+            .run("the nodes", async |light| self.write(&light, &payroll, purpose, &out).await)
     }
 
-    async fn write(&self, light: &Light, payroll: &Payroll, out: &Destination) -> Result<Report> {
+    async fn write(
+        &self,
+        light: &Light,
+        payroll: &Payroll,
+        purpose: Purpose,
+        out: &Destination,
+    ) -> Result<Report> {
         let (sender, search) =
             (self.from.id(&self.source.roots)?, self.from.search(Height::GENESIS)?);
-        let purpose = match (&self.file, &self.reference) {
-            (Some(_), _) => self.options.purpose(),
-            (None, Some(_)) => Purpose::Sign,
-            (None, None) => Purpose::SignNew,
-        };
         let request = Request {
             sender,
             search: &search,
@@ -200,12 +205,17 @@ impl Submit {
                 report_change_of_keys(&light, document.sender, &change, paid).await
             });
         }
+        let is_implied = matches!(&payroll.payments[..], [only] if implied::is_implied(only));
+        let own = transfers.first().filter(|_| is_implied).map(|it| it.order.id());
         if let (Form::Act, [act]) = (document.format, &payroll.payments[..]) {
             if self.results.is_some() {
                 return Err(failure(BAD_INPUT, "the file has no payments, so it has no --results"));
             }
             return self.source.run("a receipt", async |light| {
                 let paid = document.send_one(&light, act.clone(), transfers).await?;
+                if let (Some(own), Paid::Before(first)) = (own, &paid) {
+                    implied::require_own(own, first)?;
+                }
                 report_paid(&light, act.order(document.sender, Height::GENESIS), paid, None).await
             });
         }
@@ -217,6 +227,7 @@ impl Submit {
         let search = document.search(&transfers, genesis.window_blocks);
         let run = Run::new(payroll, document.sender, search).with_purpose(Purpose::Submit);
         let results = Results::new(run, &self.file, self.results.as_deref())?;
-        results.run(&self.source, async |_| Ok(Sending::Signed(transfers)))
+        let is_own = |first: &_| own.map_or(Ok(()), |own| implied::require_own(own, first));
+        results.run_checking(&self.source, async |_| Ok(Sending::Signed(transfers)), is_own)
     }
 }

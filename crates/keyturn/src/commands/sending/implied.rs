@@ -1,13 +1,17 @@
-//! The reference of a wallet's transfer that was given none. It follows from the payment, so the chain
+//! The reference of a transfer or a draft that was given none. It follows from the payment, so the chain
 //! refuses a repeat, whatever has become of the files of the first run.
 
-use keyturn_chain::{AccountId, Action, Details, Height, Order, Outcome, Reference, encode};
-use keyturn_client::{Light, Paid};
+use keyturn_chain::{
+    AccountId, Action, Details, Height, Order, Outcome, Reference, TransferId, encode,
+};
+use keyturn_client::{Light, Paid, Payment, Payments, Record, Search};
 use keyturn_crypto::Hash;
 
 use crate::failure::{Result, failure};
 
 const REMEDY: &str = "give a --reference of your own, or --again";
+/// A draft's reference is recognised after up to this many failures.
+const MOST_FAILURES: u32 = 10_000;
 
 /// `failures` counts the earlier such payments that ended unpaid. This rule must never change.
 pub fn reference(action: &Action, details: &Details, failures: u32) -> Reference {
@@ -20,6 +24,48 @@ pub fn reference(action: &Action, details: &Details, failures: u32) -> Reference
     let bare = Order::new(AccountId::default(), count, Height::GENESIS, action);
     let payment = Order { details: details.clone(), ..bare };
     Reference(*Hash::raw(&encode(&payment)).0.first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// The reference for a draft. It fails if the payment has been made.
+pub async fn unused(
+    light: &Light,
+    (sender, search): (AccountId, &Search),
+    action: &Action,
+    details: &Details,
+) -> Result<Reference> {
+    for failures in 0..MOST_FAILURES {
+        let reference = reference(action, details, failures);
+        let list = &[Payment { reference, action: action.clone(), details: details.clone() }];
+        let payments = Payments { list, former: &[], search: Some(search) };
+        let attempts = light.attempts_before_signing(sender, payments).await;
+        let Some(paid) = attempts.map(|it| it.fates[0].paid()).transpose() else {
+            return Ok(reference);
+        };
+        match earlier(light, &paid).await {
+            Some(ended_unpaid) => ended_unpaid?,
+            // The draft's own check names any other obstacle.
+            None => return Ok(paid.map(|_| reference)?),
+        }
+    }
+    Err(failure("rejected", format!("this payment has failed too often, so {REMEDY}")))
+}
+
+/// Whether the reference of `payment` follows from the rest of it.
+pub fn is_implied(Payment { reference: own, action, details }: &Payment) -> bool {
+    (0..MOST_FAILURES).any(|failures| reference(action, details, failures) == *own)
+}
+
+/// Fails if another order than a draft's `own` has made its payment, since the drafter may have meant two.
+pub fn require_own(own: TransferId, first: &Record) -> Result<()> {
+    if first.id == own || first.outcome.is_rejected() {
+        return Ok(());
+    }
+    Err(failure("duplicate", made_before(first)))
+}
+
+fn made_before(first: &Record) -> String {
+    let made = format!("an earlier run has made this very payment, as {}", first.id);
+    format!("{made}. To pay a second time, {REMEDY}")
 }
 
 /// `None` if `paid` is this run's own result. Otherwise it is `Ok` if the reference has moved no money
@@ -43,8 +89,7 @@ pub async fn earlier(light: &Light, paid: &keyturn_client::Result<Paid>) -> Opti
                 }
                 Ok(_) => {}
             }
-            let made = format!("an earlier run has made this very payment, as {}", first.id);
-            ("duplicate", format!("{made}. To pay a second time, {REMEDY}"))
+            ("duplicate", made_before(first))
         }
         Err(error) if error.is_pruned() => {
             let remedy = "If you are sure that no run has made this payment, give --again";

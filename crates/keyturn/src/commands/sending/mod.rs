@@ -1,6 +1,6 @@
 //! Sends any single order, and reports its receipt.
 
-mod implied;
+pub(super) mod implied;
 
 use anyhow::Context;
 use futures_util::FutureExt;
@@ -28,7 +28,7 @@ pub struct Sending {
     pub reference: Option<ReferenceText>,
     /// Draw a new reference, so that each run is another payment
     #[arg(long, conflicts_with = "reference")]
-    again: bool,
+    pub again: bool,
     #[command(flatten)]
     pub details: DetailOptions,
     /// Write the receipt to this file, for `receipt verify`

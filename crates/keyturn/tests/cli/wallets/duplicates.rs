@@ -171,18 +171,3 @@ fn its_results_show_an_edited_row_that_was_all_of_a_files_first_run() {
 fn known_limit_an_edited_row_that_was_all_of_a_files_first_run_is_found_with_no_results() {
     edit_the_first_run("");
 }
-
-#[cfg(feature = "protocol-2")]
-#[test]
-#[should_panic(expected = "it is paid again")]
-fn known_limit_a_drafted_transfer_with_no_reference_is_paid_once() {
-    let (sandbox, _net) = with_bank(&quick(1));
-    let job = [
-        "transfer --from bank --to test:1 --amount 1 --draft draft",
-        "payment sign draft --from bank --out draft",
-        "payment submit draft",
-    ];
-    job.iter().for_each(|step| drop(sandbox.ok(step)));
-    job.iter().for_each(|step| drop(sandbox.run(step)));
-    assert_eq!(balance(&sandbox), 999, "it is paid again");
-}

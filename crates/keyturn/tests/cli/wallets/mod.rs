@@ -42,6 +42,8 @@ mod signing;
 mod teller;
 mod two_networks;
 #[cfg(feature = "protocol-2")]
+mod unnamed;
+#[cfg(feature = "protocol-2")]
 mod verdicts;
 
 use std::sync::atomic::{AtomicUsize, Ordering};

@@ -103,7 +103,7 @@ fn a_wallet_whose_orders_are_gone_repeats_none_and_can_still_move_its_money() {
     sandbox.fails("pruned", &on_gone(&format!("{PAY} rent")));
     sandbox.ok("account new heir");
     sandbox.ok(&on_gone("account open heir --from bank --amount 600"));
-    sandbox.ok(&on_gone("payment draft --from bank --to heir --amount 399 --out draft"));
+    sandbox.ok(&on_gone("payment draft --from bank --to heir --amount 399 --again --out draft"));
     for how in ["--offline".to_owned(), on_gone("")] {
         let signed = sandbox.ok(&format!("payment sign draft --from bank --out signed {how}"));
         assert_eq!(signed["checked"], true);

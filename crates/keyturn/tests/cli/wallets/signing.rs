@@ -232,10 +232,10 @@ fn a_short_draft_that_starts_where_a_signed_long_one_ends_is_not_signed() {
 }
 
 #[test]
-fn two_drafts_with_no_reference_are_two_payments_and_one_voids_the_other() {
+fn two_drafts_with_drawn_references_are_two_payments_and_one_voids_the_other() {
     let (sandbox, _net) = with_bank(&at_version(4, quick(1)));
     for name in ["first", "second"] {
-        sandbox.ok(DRAFT);
+        sandbox.ok(&format!("{DRAFT} --again"));
         sandbox.ok(&format!("payment sign draft --from bank --offline --out {name}"));
     }
     sandbox.ok("payment submit first");

@@ -1,0 +1,67 @@
+//! Payments that are given no reference.
+
+use super::{balance, with_bank};
+use crate::support::{Sandbox, at_version, quick};
+
+const TRANSFER: &str = "transfer --from bank --to test:1 --amount 1";
+
+fn sign(sandbox: &Sandbox, draft: &str) {
+    sandbox.ok(&format!("payment sign {draft} --from bank --out {draft}"));
+}
+
+#[test]
+fn a_drafted_transfer_with_no_reference_is_paid_once() {
+    for version in [4, 5] {
+        let (sandbox, _net) = with_bank(&at_version(version, quick(1)));
+        let id = sandbox.ok("account show bank")["id"].as_str().unwrap().to_owned();
+        let drafts = [
+            format!("{TRANSFER} --draft draft"),
+            format!("payment draft --from {id} --to test:1 --amount 1 --out draft"),
+        ];
+        let pay = |draft: &str| {
+            sandbox.ok(draft);
+            sign(&sandbox, "draft");
+            (0..2).for_each(|_| assert_eq!(sandbox.ok("payment submit draft")["settled"], 1));
+        };
+        pay(&drafts[0]);
+        sandbox.forget_anchors();
+        for repeat in [&drafts[0], &drafts[1], TRANSFER] {
+            sandbox.fails("duplicate", repeat);
+        }
+        assert_eq!(balance(&sandbox), 999);
+        drafts.iter().for_each(|draft| pay(&format!("{draft} --again")));
+        assert_eq!(balance(&sandbox), 997);
+    }
+}
+
+#[test]
+fn of_two_open_drafts_with_no_reference_only_the_one_that_paid_succeeds() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    for kind in ["", "--hold 60"] {
+        let draft = |name| {
+            sandbox.ok(&format!("{TRANSFER} {kind} --draft {name}"));
+            sign(&sandbox, name);
+            sandbox.ok(&format!("payment show {name}"))["last_valid"].as_u64().unwrap()
+        };
+        let first = draft("first");
+        while draft("second") == first {}
+        sandbox.ok("payment submit first");
+        sandbox.fails("duplicate", "payment submit second");
+        sandbox.ok("payment submit first");
+    }
+    assert_eq!(balance(&sandbox), 998);
+}
+
+#[test]
+fn a_payment_with_no_reference_is_drafted_anew_once_its_draft_is_withdrawn() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    sandbox.ok(&format!("{TRANSFER} --draft draft"));
+    sandbox.ok("payment cancel draft --out cancel");
+    sign(&sandbox, "cancel");
+    sandbox.ok("payment submit cancel");
+    sandbox.ok(&format!("{TRANSFER} --draft draft"));
+    sign(&sandbox, "draft");
+    sandbox.ok("payment submit draft");
+    sandbox.fails("duplicate", TRANSFER);
+    assert_eq!(balance(&sandbox), 999);
+}
