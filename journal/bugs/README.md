@@ -416,6 +416,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [The commands that end a halt failed in one](tools-failed-in-a-halt.md)
 - [An export with torn last headers stopped the uploader for good](torn-export-stopped-the-uploader.md)
 - [A validator that trailed the chain lost its claims](trailing-claims.md)
+- [A transaction was signed and paid after its RjctTm](transaction-settles-after-its-reject-time.md)
 - [A paid transaction was looked up as unpaid](transaction-was-looked-up-as-unpaid.md)
 - [A `transfer` with no reference paid again after a crash](transfer-repeated-in-doubt.md)
 - [Lost tries of settled payments stopped a wallet](tries-of-settled-payments-stopped-a-wallet.md)

@@ -97,6 +97,10 @@ pub enum Error {
          the account's floor. A new payment needs a later one"
     )]
     TooOld,
+    #[error(
+        "its deadline has come, so it is not signed any more. An earlier attempt may have paid"
+    )]
+    Late,
     /// The network's version or the sender's kind does not take such a payment, so it was not signed.
     #[error("{0}")]
     Unfit(&'static str),
@@ -272,6 +276,7 @@ impl Error {
             Self::Voided | Self::NotYet { .. } | Self::Repeats | Self::Withdrawn => 4,
             Self::TooOld | Self::Unfit(_) | Self::NoStatement | Self::Busy | Self::Unsigned(_) => 4,
             Self::NoReceipt(_)
+            | Self::Late
             | Self::Quoted(_)
             | Self::Redated { .. }
             | Self::Unindexed { .. } => 4,
@@ -301,6 +306,7 @@ impl Error {
             Self::Unauthorized { .. } => "unauthorized",
             Self::Repeats => "conflict",
             Self::Withdrawn | Self::Busy => "busy",
+            Self::Late => "undecided",
             Self::Unsigned(_) => "unsigned",
             Self::BadAnswer { .. } => "bad_answer",
             Self::Mixed { transient, is_lone: true, .. } => return transient.code(),

@@ -58,7 +58,7 @@ impl Metrics {
             }
             Some(Paid::Before(_)) => "earlier",
             Some(Paid::Conflict(_) | Paid::Refused(Reused { .. })) => "conflict",
-            Some(Paid::Refused(TooOld | Unfit(_))) => "refused",
+            Some(Paid::Refused(TooOld | Unfit(_) | Late)) => "refused",
             Some(Paid::Refused(Busy | Withdrawn)) => "busy",
             Some(Paid::Refused(_)) | None => "unknown",
         };

@@ -5,7 +5,19 @@ use jiff::{Timestamp, ZonedDateTime, civil};
 use crate::report::{Code, Fault};
 use crate::scan::Fields;
 
-pub(crate) fn require(now: &ZonedDateTime, header: &Fields, fields: &Fields) -> Result<(), Fault> {
+/// When a transaction becomes too late, and its fault from then on.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct Deadline {
+    pub time: Timestamp,
+    pub fault: Fault,
+}
+
+/// Fails unless it may be paid `now`.
+pub(crate) fn require(
+    now: &ZonedDateTime,
+    header: &Fields,
+    fields: &Fields,
+) -> Result<Option<Deadline>, Fault> {
     let refuse = |cause: String| Err(Code::WrongDate.because(cause));
     let today = now.date();
     let days = [header, fields].into_iter().filter_map(|it| it.get("IntrBkSttlmDt")).map(day);
@@ -24,18 +36,21 @@ pub(crate) fn require(now: &ZonedDateTime, header: &Fields, fields: &Fields) -> 
         ("XpryDtTm", header.get("XpryDtTm").map(str::to_owned)),
         ("XpryDtTm", fields.get("AddtlDtTm/XpryDtTm").map(str::to_owned)),
     ];
+    let mut deadlines = Vec::new();
     for (name, text) in bounds {
         let Some(text) = text else { continue };
-        match (name == "FrTm", moment(&text, now).map(|it| it <= now.timestamp())) {
-            (_, None) => return refuse(format!("{name} is no time")),
-            (true, Some(false)) => return refuse(format!("it is not due before {text}")),
-            (false, Some(true)) => {
-                return Err(Code::TooLate.because(format_args!("its {name}, {text}, has passed")));
-            }
-            _ => {}
+        let Some(time) = moment(&text, now) else { return refuse(format!("{name} is no time")) };
+        if name != "FrTm" {
+            let fault = Code::TooLate.because(format_args!("its {name}, {text}, has passed"));
+            deadlines.push(Deadline { time, fault });
+        } else if time > now.timestamp() {
+            return refuse(format!("it is not due before {text}"));
         }
     }
-    Ok(())
+    match deadlines.into_iter().min_by_key(|it| it.time) {
+        Some(first) if first.time <= now.timestamp() => Err(first.fault),
+        first => Ok(first),
+    }
 }
 
 /// An `xs:date`, whose zone is not counted.

@@ -5,6 +5,7 @@ use keyturn_chain::{
 };
 
 use crate::directory::Agent;
+use crate::due::Deadline;
 use crate::report::{Code, Fault, Status};
 use crate::summary::Summary;
 
@@ -20,6 +21,8 @@ pub struct Instruction {
     pub details: Details,
     /// Why it is cancelled.
     pub(crate) fault: Option<Fault>,
+    /// A cancellation has none.
+    pub(crate) deadline: Option<Deadline>,
     pub(crate) intent: Intent,
 }
 
@@ -58,6 +61,19 @@ pub enum Ending {
 }
 
 impl Instruction {
+    /// The time by which it must be paid, in milliseconds since 1970.
+    pub fn deadline(&self) -> Option<u64> {
+        self.deadline.as_ref().and_then(|it| it.time.as_millisecond().try_into().ok())
+    }
+
+    /// Makes it a cancellation, since its deadline has come. One with no deadline stays as it is.
+    pub fn expire(&mut self) {
+        if let Some(deadline) = self.deadline.take() {
+            (self.action, self.details, self.fault) =
+                (Action::Cancel, Details::NONE, Some(deadline.fault));
+        }
+    }
+
     /// `None` if its reference has a payment that may or may not be this one, or an open hold that may
     /// yet pay it.
     pub fn status(&self, ending: Ending) -> Option<Status> {

@@ -41,12 +41,13 @@ impl Scheme<'_> {
             let agent = paid_agent(header, fields);
             let (amount, summary) = (self.amount(fields), Summary::of(fields, &agent));
             let receiver = self.directory.account(&agent, self.currency);
+            let due = due::require(&self.now, header, fields);
             let payment = totals.clone().and_then(|()| {
                 if uses[&reference] > 1 {
                     return Err(Code::Duplicate.because("the message has its UETR or TxId twice"));
                 }
                 let amount = amount.clone()?;
-                due::require(&self.now, header, fields)?;
+                due.clone()?;
                 Ok(Action::Pay { receiver: receiver.clone()?, amount })
             });
             let memo = summary.as_ref().filter(|_| payment.is_ok()).map(Summary::memo);
@@ -54,6 +55,7 @@ impl Scheme<'_> {
                 reference,
                 as_spelled: as_spelled(fields).filter(|it| *it != reference),
                 fault: payment.clone().err(),
+                deadline: due.ok().flatten().filter(|_| payment.is_ok()),
                 action: payment.unwrap_or(Action::Cancel),
                 details: Details { created: None, memo: memo.unwrap_or_default() },
                 intent: Intent {

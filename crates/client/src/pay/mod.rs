@@ -1,5 +1,6 @@
 //! Paying exactly once, however long ago an earlier attempt was.
 
+mod deadline;
 mod drawn;
 mod flow;
 mod logged;
@@ -247,8 +248,9 @@ impl Client {
                     // They come back in any order, and theirs is a part of their terms.
                     places.sort_unstable();
                 }
+                let timely = tally.refuse_late(&mut places, on_result);
                 let open = places.iter().map(|&at| &payments.list[at]);
-                let last_valid = slot.last_valid(light.last_valid(unused.through()));
+                let last_valid = slot.last_valid(light.last_valid(unused.through())).min(timely);
                 let orders = match (tally.grouping, places.len()) {
                     (Grouping::Whole, _) | (Grouping::Joined, 2..) => {
                         Vec::from_iter(Payment::atomic_order(open, payer.account, last_valid))

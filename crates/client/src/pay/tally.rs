@@ -35,6 +35,8 @@ pub(super) struct Tally<'a> {
     pub state: Option<Sender>,
     pub payments: Payments<'a>,
     pub wanted: Wanted,
+    /// By place, the time in milliseconds by which a payment must settle. It may be empty.
+    pub deadlines: &'a [Option<u64>],
     /// `None` once release 0.1 can make no further order.
     columns: Option<Columns<'a>>,
     pub results: Vec<Option<Paid>>,
@@ -102,6 +104,7 @@ impl<'a> Tally<'a> {
             state: None,
             payments,
             wanted: Wanted::new(own.chain(payments.former.iter().copied())),
+            deadlines: &[],
             columns: None,
             results: vec![None; count],
             past: Past::Unread,

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::ZonedDateTime;
 use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_chain::{Action, Reference};
-use keyturn_client::{Paid, Record, ReferenceText};
+use keyturn_client::{Error, Paid, Record, ReferenceText};
 use keyturn_iso20022::{Currency, Ending, Instruction, MAX_BYTES, Message, Proved, Scheme, Status};
 use keyturn_payments::period::now_ms;
 use keyturn_serve::extract::{Payload, typed};
@@ -30,6 +30,9 @@ const QUICK_WAVE: Duration = Duration::from_secs(2);
 /// Lets a payment's own time limit come first, which counts it as in doubt.
 const GRACE: Duration = Duration::from_secs(1);
 
+/// A transaction, and the place for its outcome.
+type Open<'a> = (&'a mut Instruction, &'a mut Option<Record>);
+
 /// Pays each transaction of a pacs.008 once, and answers with a pacs.002 once all have their outcome.
 #[utoipa::path(post, path = paths::ISO_20022, tag = "payments", request_body(content = String, content_type = XML), responses(
     (status = OK, body = String, content_type = XML, description = "A pacs.002.001.10, with ACSC or RJCT for each transaction."),
@@ -44,7 +47,7 @@ pub async fn transfer(State(app): State<Arc<App>>, body: Payload<MAX_BYTES>) -> 
     let (reader, currency) = (app.clone(), app.gateway.messaging.currency(app.light()).await?);
     // The body counts toward the limit on memory for as long as its transactions wait.
     let read = move || Ok((reader.plan(&body.bytes, &currency)?, body));
-    let ((message, plan), _body) = off_thread(read).await?;
+    let ((message, mut plan), _body) = off_thread(read).await?;
     let known = app.known_outcomes(&message, &plan).await?;
     // The answer `reused` says that nothing is on its way.
     for (instruction, _) in plan.iter().zip(&known).filter(|(_, known)| known.is_none()) {
@@ -52,7 +55,7 @@ pub async fn transfer(State(app): State<Arc<App>>, body: Payload<MAX_BYTES>) -> 
             app.require_no_other_time(spelling, None).await?;
         }
     }
-    let records = timeout(COMMIT_TIMEOUT + GRACE, app.outcomes(&plan, known)).await;
+    let records = timeout(COMMIT_TIMEOUT + GRACE, app.outcomes(&mut plan, known)).await;
     let records = records.map_err(|_| Refusal::undecided())??;
     let statuses = stream::iter(plan.into_iter().zip(records))
         .map(|(instruction, record)| app.status(instruction, record))
@@ -126,45 +129,60 @@ impl App {
         Ok(found)
     }
 
-    /// Sends each instruction whose outcome is not `known`. Each cancellation takes a signature, so with
-    /// slow keys a request may end before all are signed. The waves that it has sent then stay done.
+    /// Sends each instruction whose outcome is not `known`.
     async fn outcomes(
         &self,
-        plan: &[Instruction],
+        plan: &mut [Instruction],
         mut known: Vec<Option<Record>>,
     ) -> Answer<Vec<Record>> {
-        let open = (0..plan.len()).filter(|&place| known[place].is_none());
-        let (cancelled, paid): (Vec<_>, Vec<_>) =
-            open.partition(|&place| plan[place].action == Action::Cancel);
-        let send = |places: &[usize]| {
-            join_all(Vec::from_iter(places.iter().map(|&place| self.send(&plan[place]))))
-        };
-        let cancelling = async {
-            let (mut ends, mut wave) = (Vec::<Answer<Record>>::new(), FIRST_WAVE);
-            while ends.len() < cancelled.len() && ends.iter().all(Result::is_ok) {
-                let (rest, start) = (&cancelled[ends.len()..], Instant::now());
-                ends.extend(send(&rest[..wave.min(rest.len())]).await);
-                if start.elapsed() < QUICK_WAVE + 2 * self.light().block_time() {
-                    wave *= 4;
-                }
-            }
-            ends
-        };
-        let (of_paid, of_cancelled) = tokio::join!(send(&paid), cancelling);
-        for (&place, end) in paid.iter().zip(of_paid).chain(cancelled.iter().zip(of_cancelled)) {
-            known[place] = Some(end?);
+        while known.contains(&None) {
+            let open = plan.iter_mut().zip(&mut known).filter(|(_, known)| known.is_none());
+            let (mut cancelled, mut paid): (Vec<_>, Vec<_>) =
+                open.partition(|(it, _)| it.action == Action::Cancel);
+            let ends = tokio::join!(self.send_all(&mut paid), self.send_in_waves(&mut cancelled));
+            ends.0.and(ends.1)?;
         }
         Ok(known.into_iter().flatten().collect())
     }
 
-    /// Gives the first outcome of the instruction's reference.
-    async fn send(&self, instruction: &Instruction) -> Answer<Record> {
+    /// Each cancellation takes a signature, so with slow keys a request may end before all are signed.
+    /// The waves that it has sent then stay done.
+    async fn send_in_waves(&self, mut rest: &mut [Open<'_>]) -> Answer<()> {
+        let mut size = FIRST_WAVE;
+        while let Some(wave) =
+            rest.split_off_mut(..size.min(rest.len())).filter(|it| !it.is_empty())
+        {
+            let start = Instant::now();
+            self.send_all(wave).await?;
+            if start.elapsed() < QUICK_WAVE + 2 * self.light().block_time() {
+                size *= 4;
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes the first outcome of each one's reference. One that is too late stays open, to be cancelled.
+    async fn send_all(&self, open: &mut [Open<'_>]) -> Answer<()> {
+        let sends = Vec::from_iter(open.iter().map(|(instruction, _)| self.send(instruction)));
+        for (end, (instruction, known)) in join_all(sends).await.into_iter().zip(open) {
+            **known = end?;
+            if known.is_none() {
+                instruction.expire();
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the first outcome of the instruction's reference, or `None` if its deadline has come.
+    async fn send(&self, instruction: &Instruction) -> Answer<Option<Record>> {
         let Instruction { reference, action, details, .. } = instruction;
-        let paying = self.teller().pay_lasting(*reference, action.clone(), details.memo.clone());
+        let (action, memo) = (action.clone(), details.memo.clone());
+        let paying = self.teller().pay_lasting_by(instruction.deadline(), *reference, action, memo);
         match self.pay(paying).await? {
-            Paid::Now(record) | Paid::Before(record) | Paid::Conflict(record) => Ok(record),
+            Paid::Now(record) | Paid::Before(record) | Paid::Conflict(record) => Ok(Some(record)),
+            Paid::Refused(Error::Late) => Ok(None),
             // Other transactions may be on their way. The resend is refused before it sends any.
-            Paid::Refused(keyturn_client::Error::Redated { .. }) => Err(Refusal::undecided()),
+            Paid::Refused(Error::Redated { .. }) => Err(Refusal::undecided()),
             Paid::Refused(error) => Err(Refusal::from(error).after_sending()),
         }
     }

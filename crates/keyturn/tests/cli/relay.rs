@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use axum::body::{Body, Bytes};
 use axum::extract::Request;
@@ -45,6 +46,8 @@ pub enum Fault {
     Instead(String),
     /// The fault strikes only the first this many requests.
     Times(usize, Box<Self>),
+    /// The fault strikes only while this is set.
+    While(Arc<AtomicBool>, Box<Self>),
     Edit(Arc<dyn Fn(Bytes) -> Vec<u8> + Send + Sync>),
 }
 
@@ -128,6 +131,7 @@ impl Relay {
                 http.request(parts.method, upstream + passed).headers(parts.headers).body(body);
             let fault = match fault {
                 Fault::Times(times, fault) => (count <= times).then_some(*fault),
+                Fault::While(is_on, fault) => is_on.load(Ordering::Relaxed).then_some(*fault),
                 Fault::PrunedBelow(first) => {
                     let from = path.split(['?', '&']).find_map(|it| it.strip_prefix("from="));
                     let is_pruned = from.is_some_and(|from| from.parse::<u64>().unwrap() < first);
@@ -163,6 +167,7 @@ async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest
         None
         | Some(
             Fault::Times(..)
+            | Fault::While(..)
             | Fault::PrunedBelow(_)
             | Fault::NoQuery
             | Fault::Query(_)

@@ -33,11 +33,12 @@ pub(super) struct Job {
     pub is_lasting: bool,
     /// Whether it may share an atomic bulk, which another member can make fail.
     pub may_join: bool,
+    pub deadline: Option<u64>,
 }
 
 impl Job {
     pub fn new(payment: Payment) -> Self {
-        Self { payment, former: Vec::new(), is_lasting: false, may_join: false }
+        Self { payment, former: Vec::new(), is_lasting: false, may_join: false, deadline: None }
     }
 }
 

@@ -52,6 +52,7 @@ pub(super) struct Desk {
 struct Bulk<'a> {
     desk: &'a Desk,
     payments: Payments<'a>,
+    deadlines: Vec<Option<u64>>,
     /// Which of them have had no answer.
     is_open: Mutex<Vec<bool>>,
     grouping: Grouping,
@@ -238,6 +239,7 @@ impl Desk {
         if jobs.is_empty() {
             return;
         }
+        let deadlines = jobs.iter().map(|job| job.deadline).collect();
         let (mut list, mut former) = (Vec::new(), Vec::new());
         for (place, Job { payment, former: spellings, .. }) in (0..).zip(jobs) {
             list.push(payment);
@@ -246,6 +248,7 @@ impl Desk {
         let bulk = Bulk {
             desk: self,
             payments: Payments { list: &list, former: &former, search: Some(&self.search) },
+            deadlines,
             is_open: Mutex::new(vec![true; list.len()]),
             grouping,
             left: self.start.elapsed(),
@@ -347,6 +350,7 @@ impl Bulk<'_> {
         let height = sender.is_some().then(|| client.light().height());
         (tally.state, tally.is_fit) = (sender, self.desk.sender.get().is_some());
         (tally.grouping, tally.is_shared) = (self.grouping, true);
+        tally.deadlines = &self.deadlines;
         let unused = match self.desk.sieve.get().and_then(|sieve| tally.sift(sieve)) {
             Some(unused) => unused,
             None => tally.search_all(height, &mut on_result).await?,

@@ -81,8 +81,20 @@ impl Teller {
         action: Action,
         memo: Memo,
     ) -> Result<Paid> {
+        self.pay_lasting_by(None, reference, action, memo).await
+    }
+
+    /// As [`Self::pay_lasting`]. Nothing is signed after `deadline`, in milliseconds since 1970, and each
+    /// order expires by then unless blocks come late. It is then refused with [`Late`](crate::Error::Late).
+    pub async fn pay_lasting_by(
+        &self,
+        deadline: Option<u64>,
+        reference: Reference,
+        action: Action,
+        memo: Memo,
+    ) -> Result<Paid> {
         let payment = Payment { reference, action, details: Details { created: None, memo } };
-        self.call(Job { is_lasting: true, ..Job::new(payment) }).await
+        self.call(Job { is_lasting: true, deadline, ..Job::new(payment) }).await
     }
 
     /// As [`Self::pay`], for a payment whose reference is that of `text`. It also finds a payment from

@@ -1,13 +1,19 @@
 //! A core system that speaks ISO 20022.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use keyturn::localnet::Localnet;
 use keyturn_chain::format_time;
+use keyturn_payments::period::now_ms;
 use reqwest::Method;
 use serde_json::Value;
 
 use super::{Gateway, ok, orders, refused, send, with};
-use crate::operators::{activation, pass};
+use crate::operators::{activation, api, pass};
 use crate::paying::short_window;
-use crate::support::{Sandbox, quick, wait_blocks};
+use crate::relay::{Fault, Relay};
+use crate::support::{Sandbox, quick, until, wait_blocks};
 use crate::wallets::{balance, with_bank};
 
 const TRANSFER: &str = include_str!("../../../../iso20022/tests/iso20022/transfer.xml");
@@ -104,7 +110,7 @@ fn accepted_at(time: u64, transactions: &[(u32, &str)]) -> String {
 }
 
 /// A dated account, its gateway, and the time of its opening.
-fn with_dated_bank() -> (Sandbox, keyturn::localnet::Localnet, Gateway, u64) {
+fn with_dated_bank() -> (Sandbox, Localnet, Gateway, u64) {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&short_window(1));
     sandbox.ok("account new bank --suite classical --dated");
@@ -149,7 +155,7 @@ fn a_transaction_gets_no_status_from_a_dated_payment_that_holds_its_reference() 
 #[test]
 fn a_look_up_with_no_time_never_shows_a_dated_payment_as_the_transaction() {
     let (sandbox, net, gateway, _) = with_dated_bank();
-    let (name, time) = ("3f2b8c1e-7a45-4d09-9b6e-000000000001", keyturn_payments::period::now_ms());
+    let (name, time) = ("3f2b8c1e-7a45-4d09-9b6e-000000000001", now_ms());
     let dated = ok(gateway.pay(&with(&orders(&sandbox)(name, 5000), "created", time)));
     let path = format!("/v1/payments/{name}");
     for path in [path.clone(), format!("{path}/receipt")] {
@@ -222,7 +228,7 @@ fn a_transaction_is_one_payment_however_its_member_id_is_spelled() {
 #[test]
 fn a_dated_retry_with_another_time_or_route_never_pays_at_any_copy() {
     let (sandbox, net, gateway, _) = with_dated_bank();
-    let (order, now) = (orders(&sandbox), keyturn_payments::period::now_ms);
+    let (order, now) = (orders(&sandbox), now_ms);
     let dated = |end: u8, amount| {
         with(&order(&format!("3f2b8c1e-7a45-4d09-9b6e-00000000000{end}"), amount), "created", now())
     };
@@ -348,4 +354,47 @@ fn a_directory_with_a_column_that_is_not_known_is_refused() {
     }
     write("Name,Clearing System,", "Alder,ATBLZ,");
     Gateway::start(&sandbox, options);
+}
+
+/// As [`message`], for transactions that expire at `time`.
+fn expiring_at(time: u64, transactions: &[(u32, &str)]) -> String {
+    let limit = format!("<XpryDtTm>{}</XpryDtTm><NbOfTxs>", format_time(time));
+    message(transactions).replace("<NbOfTxs>", &limit)
+}
+
+/// The status of a transaction that has `time_ms` left, and whose order no node takes during `wait`.
+fn status_after(time_ms: u64, wait: impl FnOnce(&Localnet, &Relay, u64)) -> String {
+    let (sandbox, net) = with_bank(&quick(1));
+    drop(start(&sandbox, "BBBBFRPP", "test:1"));
+    let (is_busy, busy) =
+        (Arc::new(AtomicBool::new(true)), Fault::Refuse(keyturn_api::ErrorCode::Busy));
+    let slow =
+        Relay::new(api(&net, 0), "/v1/transfers", Fault::While(is_busy.clone(), busy.into()));
+    let options = format!("--from bank --currency EUR --directory agents.csv --node {}", slow.url);
+    let gateway = Gateway::start(&sandbox, &options);
+    let deadline = gateway.read("/v1/account")["time"].as_u64().unwrap() + time_ms;
+    std::thread::scope(|scope| {
+        let caller = scope.spawn(|| statuses(&gateway, &expiring_at(deadline, &[(1, "1")])));
+        wait(&net, &slow, deadline);
+        is_busy.store(false, Ordering::Relaxed);
+        caller.join().unwrap()
+    })
+}
+
+#[test]
+fn a_transaction_whose_order_is_held_up_past_its_deadline_is_rejected() {
+    assert_eq!(status_after(600_000, |_, _, _| ()), "ACSC");
+    assert_eq!(status_after(2000, |net, _, _| wait_blocks(net, 0, 25)), "RJCT TM01");
+}
+
+#[test]
+#[should_panic(expected = "it has settled late")]
+fn known_limit_a_transaction_whose_deadline_passes_in_a_halt_is_rejected() {
+    let status = status_after(12_000, |net, relay, deadline| {
+        until("it is signed", || !relay.requests("/v1/transfers").is_empty());
+        net.pause(&[0]).unwrap();
+        until("the deadline passes", || now_ms() > deadline);
+        net.resume(&[0]).unwrap();
+    });
+    assert_eq!(status, "RJCT TM01", "it has settled late");
 }

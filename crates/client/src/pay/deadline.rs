@@ -1,0 +1,39 @@
+//! Payments that must settle by some time. An order names only its last height, so in a halt it
+//! outlives that time (journal/bugs/transaction-settles-after-its-reject-time.md).
+
+use std::time::UNIX_EPOCH;
+
+use keyturn_chain::Height;
+
+use super::Paid;
+use super::tally::Tally;
+use crate::Error;
+
+impl Tally<'_> {
+    /// Ends the payments at `places` for which no block can come in time, and takes them out. Gives the
+    /// last height that can be in time for all others.
+    pub fn refuse_late(
+        &mut self,
+        places: &mut Vec<usize>,
+        on_result: &mut impl FnMut(usize, &Paid),
+    ) -> Height {
+        let mut last = Height(u64::MAX);
+        if self.deadlines.iter().all(Option::is_none) {
+            return last;
+        }
+        let newest = self.light.newest().expect("the sender was proved in some block");
+        let block_ms = self.light.block_time().as_millis() as u64;
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        places.retain(|&place| {
+            let Some(deadline) = self.deadlines[place] else { return true };
+            let blocks = deadline.saturating_sub(newest.time_ms) / block_ms;
+            if blocks == 0 || deadline <= now {
+                self.note(place, Paid::Refused(Error::Late), on_result);
+                return false;
+            }
+            last = last.min(newest.height + blocks);
+            true
+        });
+        last
+    }
+}
