@@ -439,6 +439,8 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A node that nobody heard kept openings for 30 s](unheard-node-keeps-openings.md)
 - [A transfer with no reference paid again once its note was gone](unnamed-transfer-paid-twice.md)
 - [A draft with no reference paid again when its job was repeated](unnamed-draft-paid-twice.md)
+- [One damaged key file kept a signer from starting](one-bad-key-file-stopped-a-signer.md)
+- [The page gave a proposal's new value as the present one](present-value-was-the-new-one.md)
 - [A key file that a node did not need stopped its start](unneeded-key-stops-the-start.md)
 - [Headers that could not be read counted as none, or as the node's own](unread-headers-counted-as-none.md)
 - [An unreadable newest epoch stops all uploads](unreadable-newest-epoch-stops-uploads.md)

@@ -8,10 +8,10 @@ After a restart of the signers the chain halted at the activation.
 **Cause.** A signer read its files at its start and when its keys were changed. A node took every key that it listed for one that would last.
 
 **Fix.** A thread of the signer scans the files with the code that a node uses, and holds no lock that a vote needs. A node asks which keys a restart would lose, and does not report with those.
-They still sign votes. One unreadable file makes all keys count as lost, since the signer would not start. The request is part of `keyturn-signer/2`, and no older signer is sent it.
+They still sign votes. The request is part of `keyturn-signer/2`, and no older signer is sent it.
 
 **Test.** `a_signer_that_has_lost_a_key_file_signs_on_but_postpones_a_change_until_it_is_back`.
 
 **Cost.** The signer lists its directory five times a second, and decrypts each key once more after its start. After its files are put under another passphrase, its node reports only once the signer has restarted.
 
-**What is left.** If the signer or the node is of an earlier release, the lost key still counts. A signer still refuses to start beside a damaged file, even one that the suite in force does not need.
+**What is left.** If the signer or the node is of an earlier release, the lost key still counts.

@@ -49,9 +49,9 @@ impl KeyFiles {
         Keyring(self.files.values().filter_map(|file| file.secret.clone()).collect())
     }
 
-    /// Whether every file could be read.
-    pub fn are_sound(&self) -> bool {
-        self.files.values().all(|file| file.failed.is_none())
+    /// The files that could not be read.
+    pub fn unreadable(&self) -> impl Iterator<Item = &Path> {
+        self.files.iter().filter(|(_, file)| file.failed.is_some()).map(|(path, _)| path.as_path())
     }
 
     /// The keys that could be read after a restart too.

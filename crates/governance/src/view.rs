@@ -235,12 +235,16 @@ impl Governance {
         // After the last block before the activation, the committee is already the new one.
         let is_final = self.candidacy.is_none()
             && self.agenda.slot.as_ref().is_some_and(|it| it.locked && it.motion.id == motion.id);
+        let is_in_force = is_final && self.committee.first_height >= motion.activation;
         let forecast = &forecasts[&motion.id];
         ProposalView {
             proposal: motion.id,
             proposer: motion.proposer,
             action: motion.proposal.change.summary().to_string(),
-            present: self.present_values(&motion.proposal.change),
+            present: match is_in_force {
+                true => Vec::new(),
+                false => self.present_values(&motion.proposal.change),
+            },
             encoded: hex::encode(encode(&*motion.proposal)),
             suite,
             version,

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use keyturn_chain::{Ballot, Statement};
 use keyturn_consensus::Warrant;
-use keyturn_crypto::{Keys, Suite};
+use keyturn_crypto::{Keys, SecretKey, Suite};
 use tempfile::TempDir;
 
 use crate::fingerprints::{last_served, note_served, served_path};
@@ -62,6 +62,18 @@ fn assert_whole(dir: &Path, keys: &Keys, votes: &[Statement]) {
     }
 }
 
+/// A signer has started beside the unreadable key file `name`, which then gets its `bytes` back.
+fn assert_goes_on_without(dir: &Path, (name, bytes): (&Path, &[u8])) {
+    let said = local_store(dir).unwrap().list().unwrap_err().to_string();
+    assert!(said.contains(name.to_str().unwrap()), "{said}");
+    let scheme = name.file_name().unwrap().to_str().unwrap().split('.').next().unwrap();
+    let other = SecretKey::generate(scheme.parse().unwrap());
+    fs::write(dir.join(name), other.to_file(None).as_bytes()).unwrap();
+    assert!(format!("{:#}", Server::open(dir).err().unwrap()).contains("has changed"));
+    fs::write(dir.join(name), bytes).unwrap();
+    Server::open(dir).unwrap();
+}
+
 #[test]
 fn a_start_mends_any_one_damaged_file_or_names_it_and_the_remedy() {
     let (older, files, keys, votes) = history();
@@ -83,6 +95,8 @@ fn a_start_mends_any_one_damaged_file_or_names_it_and_the_remedy() {
                 }
                 fs::write(dir.path().join(name), bytes).unwrap();
                 Server::open(dir.path()).unwrap();
+            } else if name.starts_with("keys") && local_store(dir.path()).unwrap().list().is_err() {
+                assert_goes_on_without(dir.path(), (name, bytes));
             } else if name.ends_with("node.json") || name.ends_with("operator.json") {
                 let parse = |bytes| serde_json::from_slice::<serde_json::Value>(bytes).unwrap();
                 assert_eq!(parse(&laid[place].1), parse(bytes));
@@ -139,9 +153,11 @@ fn the_note_of_the_served_node_gains_a_format_and_a_later_one_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "one bad file stops the signer")]
-fn known_limit_a_signer_starts_beside_a_damaged_key_file_that_it_does_not_need() {
+fn a_signer_starts_beside_a_damaged_key_file_unless_it_can_read_none() {
     let mut files = history().1;
     files.push(("keys/ml-dsa-87.0.key".into(), b"damaged".to_vec()));
     assert!(Server::open(lay_out(&files).path()).is_ok(), "one bad file stops the signer");
+    files.retain(|(name, bytes)| !name.starts_with("keys") || bytes == b"damaged");
+    let said = format!("{:#}", Server::open(lay_out(&files).path()).err().unwrap());
+    assert!(said.contains("ml-dsa-87.0.key") && said.contains("restore"), "{said}");
 }

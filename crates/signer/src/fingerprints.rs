@@ -66,9 +66,16 @@ impl Fingerprints {
         Ok(())
     }
 
-    pub fn write(&self, dir: &Path) -> Result<()> {
+    /// A key file that cannot be read keeps its fingerprint, by which its repair is checked.
+    pub fn write(mut self, dir: &Path) -> Result<()> {
         let path = Self::path(dir);
-        files::write_json(&path, self).with_context(|| path.display().to_string())
+        let stored = files::read_json::<Self>(&path, "a signer's fingerprints");
+        for (file, then) in stored.into_iter().flat_map(|stored| stored.files) {
+            if dir.join(&file).exists() {
+                self.files.entry(file).or_insert(then);
+            }
+        }
+        files::write_json(&path, &self).with_context(|| path.display().to_string())
     }
 
     fn path(dir: &Path) -> PathBuf {

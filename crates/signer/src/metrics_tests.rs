@@ -6,7 +6,8 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use keyturn_chain::{Ballot, ValidatorId};
-use keyturn_crypto::{Scheme, Suite};
+use keyturn_crypto::{Scheme, SecretKey, Suite};
+use keyturn_files::KeyDir;
 
 use crate::tests::{A, B, NETWORK, Running, STARTING, VOTING, at, of_suite, take, vote};
 use crate::{KeyStore, Lease, Role};
@@ -83,6 +84,18 @@ fn a_file_that_the_next_start_needs_is_missed_until_it_is_back() {
         fs::rename(&away, &path).unwrap();
         until(|| value(address, series) == 0);
     }
+}
+
+#[test]
+fn an_unreadable_key_file_counts_as_one_lost_key_and_keeps_no_other_out() {
+    let (signer, address) = watched();
+    let keys = signer.0.path().join("keys");
+    keyturn_files::files::create_private(&keys.join("ed25519.7.key"), b"damaged").unwrap();
+    until(|| value(address, "lost_keys") > 0);
+    assert_eq!(value(address, "lost_keys"), 1);
+    let added = KeyDir::new(keys, None).add(SecretKey::generate(Scheme::ED25519)).unwrap();
+    let node = signer.client(Role::Node);
+    until(|| node.list().unwrap().iter().any(|it| it.secret.public() == added.secret.public()));
 }
 
 #[test]

@@ -28,6 +28,11 @@ pub trait KeyStore: Send + Sync {
     /// Every key that it stores, by scheme and number.
     fn list(&self) -> Result<Vec<KeyFile>>;
 
+    /// The same, but a key that cannot be read is an error only if none can.
+    fn list_readable(&self) -> Result<Vec<KeyFile>> {
+        self.list()
+    }
+
     /// Whether it still has a key that it has listed.
     fn holds(&self, key: &KeyFile) -> Result<bool> {
         Ok(self.list()?.iter().any(|it| it.secret.public() == key.secret.public()))
@@ -87,6 +92,12 @@ pub trait KeyStore: Send + Sync {
 impl KeyStore for KeyDir {
     fn list(&self) -> Result<Vec<KeyFile>> {
         Ok(Self::list(self)?)
+    }
+
+    fn list_readable(&self) -> Result<Vec<KeyFile>> {
+        let mut keys = Vec::from_iter(self.paths()?.iter().filter_map(|it| self.read(it).ok()));
+        keys.sort_by_key(|key| (key.secret.public().scheme, key.number));
+        if keys.is_empty() { KeyStore::list(self) } else { Ok(keys) }
     }
 
     fn generate_from(&self, scheme: Scheme, least: u32) -> Result<KeyFile> {

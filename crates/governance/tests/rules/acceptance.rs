@@ -315,3 +315,27 @@ fn no_validator_is_shown_as_ready_after_its_decline_has_postponed_the_change() {
         chain.run_for(1);
     }
 }
+
+#[test]
+fn the_present_value_is_never_the_proposed_one() {
+    let mut chain = chain(120);
+    let (id, _) = chain.nominate_hybrid(Share::DEFAULT_READY);
+    let present = chain.view().pending.unwrap().terms.present;
+    assert_eq!(present.len(), 1);
+    while chain.ending(id).is_none() {
+        let now = chain.view().pending.unwrap().terms.present;
+        assert!(now == present || now.is_empty(), "{now:?}");
+        chain.run_for(1);
+    }
+}
+
+#[test]
+#[should_panic(expected = "nobody is named")]
+fn known_limit_those_whose_declines_have_postponed_a_change_are_still_named() {
+    let mut chain = chain(120);
+    let (_, at) = chain.nominate_hybrid(Share::DEFAULT_READY);
+    chain.lose_lattice_keys(0..2);
+    chain.run_until(at);
+    let not_ready = chain.view().pending.unwrap().not_ready;
+    assert_eq!(not_ready.iter().filter(|it| !it.done).count(), 2, "nobody is named");
+}

@@ -161,3 +161,30 @@ async fn a_client_follows_an_account_through_the_loss_of_the_node_that_pushes() 
         net.reach(pusher, net.height(0).await + 10).await;
     }
 }
+
+#[tokio::test]
+async fn a_long_page_is_written_as_it_is_read_and_is_the_same_json() {
+    let net = Net::up(&settings(1)).await;
+    let lead_in = net.submit(0, &net.pay(0, 1, 1, 5000)).await.ok()["height"].as_u64().unwrap();
+    let transfers: Vec<_> = (0..2048).map(|reference| net.pay(0, 0, 1, reference)).collect();
+    net.settle_many(0, &transfers).await;
+    let (id, from) = (transfers[0].order.sender.to_string(), lead_in + 1);
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    for route in [paths::STATEMENT, paths::FOLLOW] {
+        let url = format!("{}?from={from}", net.url(0, &route.replace("{id}", &id)));
+        let (mut answer, mut json) = (client.get(url).send().await.unwrap(), Vec::new());
+        assert_eq!(answer.content_length(), None, "it was made whole");
+        while !json.contains(&b'\n')
+            && let Some(part) = answer.chunk().await.unwrap()
+        {
+            json.extend(part);
+        }
+        let json = json.split(|byte| *byte == b'\n').next().unwrap();
+        let record: StatementRecord = serde_json::from_slice(json).unwrap();
+        let (page, sender) = (&record.page.0, &transfers[0].order.sender);
+        let proved = page.check_after(None, sender, record.from, record.through).unwrap();
+        assert!(proved.entries.len() > 1000 && page.entries.len() > proved.entries.len());
+        assert_eq!(record.entries, Vec::from_iter(proved.entries.iter().map(Into::into)));
+        assert!(serde_json::to_vec(&record).unwrap() == json);
+    }
+}

@@ -3,6 +3,8 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
+use keyturn::localnet::free_ports;
+
 use crate::support::{Sandbox, quick, reason, relabel_records, start_until_voting, until};
 
 const MOUNT: &str = "mkdir -p small && mount -t tmpfs -o size=8m tmpfs small";
@@ -19,6 +21,20 @@ pub fn with_own_mounts(sandbox: &Sandbox, script: &str) -> Command {
     let mut command = sandbox.command("unshare");
     command.args(["--map-root-user", "--mount", "sh", "-c", script]);
     command
+}
+
+#[test]
+#[ignore = "needs unshare"]
+#[should_panic(expected = "No space left on device")]
+fn known_limit_a_signer_starts_on_a_full_disk() {
+    let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
+    let script = format!(
+        "{MOUNT} && keyturn signer init --dir small/signer --address 127.0.0.1:{port} || exit
+        cat /dev/zero > small/filler 2> /dev/null
+        timeout 20 keyturn signer --dir small/signer"
+    );
+    let ended = with_own_mounts(&sandbox, &script).output().unwrap();
+    assert_eq!(ended.status.code(), Some(124), "{}", String::from_utf8_lossy(&ended.stderr));
 }
 
 #[test]

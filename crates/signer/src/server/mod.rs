@@ -96,7 +96,7 @@ impl Server {
         // Before a PIN is tried on a token that damaged settings name, and again with the keys.
         Fingerprints::of(dir, &[])?.check(dir)?;
         let store = store_of_signer(dir, &credentials[1])?;
-        let keys = store.list().context(
+        let keys = store.list_readable().context(
             "cannot read the keys; give their passphrase, or restore the file from a backup",
         )?;
         let fingerprints = Fingerprints::of(dir, &keys)?;
@@ -361,10 +361,14 @@ impl Server {
         let stored = store.list().context(
             "cannot read its keys. Move a damaged file away; after a new passphrase, restart it",
         )?;
+        self.sign_with(&stored);
+        Ok(stored)
+    }
+
+    fn sign_with(&self, stored: &[KeyFile]) {
         let mut keys = self.keys.write();
         keys.retain(|key| stored.iter().all(|it| it.secret.public() != key.secret.public()));
-        keys.extend(stored.iter().cloned());
-        Ok(stored)
+        keys.extend_from_slice(stored);
     }
 
     fn import(&self, role: Role, scheme: Scheme, seed: &[u8]) -> Result<Reply> {

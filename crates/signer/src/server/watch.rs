@@ -8,7 +8,7 @@ use std::{io, thread};
 
 use anyhow::{Result, ensure};
 use keyturn_crypto::{Hash, SecretKey};
-use keyturn_files::{KeyFiles, passphrase_from_environment};
+use keyturn_files::{KeyFile, KeyFiles, passphrase_from_environment};
 use keyturn_store::SigningRecord;
 
 use super::Server;
@@ -45,24 +45,20 @@ impl Server {
         loop {
             // So that a key which is being made or erased does not look lost.
             let store = self.store.lock();
-            let mut lost =
-                Vec::from_iter(self.keys.read().iter().map(|it| fingerprint(&it.secret)));
+            let mut lost = self.keys.read().clone();
             let (_, errors) = files.scan(Instant::now());
             let lasting = Vec::from_iter(files.lasting().0.iter().map(fingerprint));
-            if files.are_sound()
-                && lasting.iter().any(|key| !lost.contains(key))
-                && let Err(error) = self.take_in(store.as_ref())
-            {
-                tracing::warn!("{error:#}");
+            if lasting.iter().any(|key| lost.iter().all(|it| fingerprint(&it.secret) != *key)) {
+                match store.list_readable() {
+                    Ok(stored) => self.sign_with(&stored),
+                    Err(error) => tracing::warn!("{error:#}"),
+                }
             }
             drop(store);
-            // One bad file keeps a signer from starting, with any of its keys.
-            if files.are_sound() {
-                lost.retain(|key| !lasting.contains(key));
-            }
-            if self.note_lost(&lost) {
+            lost.retain(|key| !lasting.contains(&fingerprint(&key.secret)));
+            let unknown = files.unreadable().filter(|path| lost.iter().all(|it| it.path != *path));
+            if self.note_lost(&lost, unknown.count()) {
                 tracing::warn!(
-                    keys = lost.len(),
                     error = errors.first().map(ToString::to_string),
                     "a restart would lose keys, since a key file is gone or cannot be read"
                 );
@@ -82,16 +78,17 @@ impl Server {
                 Err(_) => before.contains(&fingerprint(&key.secret)),
             });
             drop(store);
-            if self.note_lost(&Vec::from_iter(keys.iter().map(|it| fingerprint(&it.secret)))) {
+            if self.note_lost(&keys, 0) {
                 tracing::warn!(keys = keys.len(), "the token has lost keys");
             }
         }
     }
 
-    /// Says whether there is a loss to warn of.
-    fn note_lost(&self, lost: &[Hash]) -> bool {
-        self.metrics.lost_keys.store(lost.len() as u64, Relaxed);
-        std::mem::replace(&mut *self.lost.write(), lost.to_vec()) != lost && !lost.is_empty()
+    /// `unknown` counts the further files that it has never read. Says whether there is a loss to warn of.
+    fn note_lost(&self, lost: &[KeyFile], unknown: usize) -> bool {
+        let count = (lost.len() + unknown) as u64;
+        *self.lost.write() = lost.iter().map(|it| fingerprint(&it.secret)).collect();
+        self.metrics.lost_keys.swap(count, Relaxed) < count
     }
 
     fn watch_other_files(&self, has_token: bool) {

@@ -3,20 +3,24 @@
 //! A follower has only a place in that statement. While it keeps up, it gets each page from the new
 //! block. If it is slow, it reads on from the disk, and so misses nothing and holds no queue.
 
+use std::iter;
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use keyturn_api::limits::{FOLLOW_PAGE_PAUSE, FOLLOW_SILENCE};
 use keyturn_api::{
     ApiError, BINARY, FollowQuery, JSON_LINES, StatementQuery, StatementRecord, frames, paths,
 };
 use keyturn_chain::{AccountId, Anchor, StatementPage, encode};
+use keyturn_serve::Connection;
 use tokio::time::{Instant, timeout_at};
 
 use super::accounts::prove;
-use super::statement::{Rendered, Turn, Wanted, first_page};
+use super::rendered::{Content, Parts, Rendered};
+use super::statement::{Turn, Wanted, first_page};
 use crate::http::App;
 use crate::http::extract::{Answer, Form, Path, Query, streamed};
 use crate::http::followed::Interest;
@@ -27,6 +31,7 @@ const FEW_ENTRIES: usize = 16;
 
 struct Follower {
     app: Arc<App>,
+    connection: Arc<Connection>,
     reader: Reader,
     interest: Interest,
     /// The rest of the statement.
@@ -51,6 +56,7 @@ pub async fn follow(
     Path(account): Path<AccountId>,
     Query(FollowQuery { from, hash_before }): Query<FollowQuery>,
     State(app): State<Arc<App>>,
+    Extension(connection): Extension<Arc<Connection>>,
     form: Form,
     reader: Reader,
 ) -> Answer {
@@ -59,19 +65,21 @@ pub async fn follow(
     let query = StatementQuery { from, hash_before, stale: Some(true), ..Default::default() };
     let (wanted, first) = first_page(&app, &reader, account, query, form).await?;
     let page_due = Instant::now();
-    let mut follower = Follower { app, reader, interest, wanted, is_current: false, page_due };
+    let mut follower =
+        Follower { app, connection, reader, interest, wanted, is_current: false, page_due };
     let first = follower.send(first);
     // Followers that have come together do not all get their proofs together.
     follower.page_due -= FOLLOW_PAGE_PAUSE.mul_f64(rand::random());
     let later = stream::try_unfold(follower, async |mut follower| {
-        follower.next().await.map(|bytes| Some((bytes, follower)))
+        follower.next().await.map(|parts| Some((parts, follower)))
     });
-    let pages = Body::from_stream(stream::iter([Ok(first)]).chain(later));
-    Ok(streamed(if form == Form::Binary { BINARY } else { JSON_LINES }, pages))
+    let pages = stream::iter([Ok(first)]).chain(later);
+    let parts = pages.map_ok(|parts| stream::iter(parts.map(Ok::<_, ApiError>))).try_flatten();
+    Ok(streamed(if form == Form::Binary { BINARY } else { JSON_LINES }, Body::from_stream(parts)))
 }
 
 impl Follower {
-    async fn next(&mut self) -> Result<Vec<u8>, ApiError> {
+    async fn next(&mut self) -> Result<Parts, ApiError> {
         let silence_ends = Instant::now() + FOLLOW_SILENCE;
         loop {
             if !self.is_current
@@ -105,7 +113,7 @@ impl Follower {
             let (hash_before, to) = (wanted.hash_before?, page.header.height);
             let turn = Turn::default();
             turn.wait_for(page.entries.len());
-            Wanted { to, ..wanted }.render(StatementPage { hash_before, ..(*page).clone() })
+            Rendered::of(StatementPage { hash_before, ..(*page).clone() }, Wanted { to, ..wanted })
         };
         let page = match news {
             Some(page) if page.header.height < wanted.from => return None,
@@ -133,21 +141,27 @@ impl Follower {
         }
         let (entries, anchor) = (Vec::new(), Anchor::State(proof));
         let page = StatementPage { hash_before, entries, anchor, header };
-        Ok((Instant::now() >= self.page_due).then(|| wanted.render(page)).flatten())
+        Ok((Instant::now() >= self.page_due).then(|| Rendered::of(page, wanted)).flatten())
     }
 
     /// Moves on past `page`, and gives the bytes to send for it.
-    fn send(&mut self, page: Rendered) -> Vec<u8> {
+    fn send(&mut self, page: Rendered) -> Parts {
         (self.wanted.from, self.wanted.hash_before) = (page.through.next(), Some(page.hash_after));
         self.page_due = Instant::now() + FOLLOW_PAGE_PAUSE;
-        self.framed(Some(&page.bytes))
+        match page.content {
+            Content::Whole(bytes) => self.framed(Some(&bytes)),
+            Content::Long(record) => {
+                Box::new(record.into_parts(&self.connection).chain(["\n".into()]))
+            }
+        }
     }
 
-    fn framed(&self, page: Option<&[u8]>) -> Vec<u8> {
+    fn framed(&self, page: Option<&[u8]>) -> Parts {
         let (flag, page) = (encode(&page.is_some()), page.unwrap_or_default());
-        match self.wanted.form {
+        let bytes = match self.wanted.form {
             Form::Binary => [&frames::prefix(flag.len() + page.len())[..], &flag, page].concat(),
             Form::Json => [page, b"\n"].concat(),
-        }
+        };
+        Box::new(iter::once(bytes.into()))
     }
 }

@@ -9,6 +9,7 @@ mod governance;
 mod handovers;
 mod log;
 mod node;
+mod rendered;
 mod sent;
 mod statement;
 mod transfers;

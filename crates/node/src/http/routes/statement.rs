@@ -3,18 +3,21 @@
 use std::io;
 use std::sync::{Arc, OnceLock};
 
+use axum::Extension;
+use axum::body::Body;
 use axum::extract::State;
+use futures_util::stream;
 use keyturn_api::limits::MAX_STATEMENT_ENTRIES;
-use keyturn_api::{ApiError, BINARY, Encoded, ErrorCode, StatementQuery, StatementRecord, paths};
+use keyturn_api::{ApiError, BINARY, ErrorCode, StatementQuery, StatementRecord, paths};
 use keyturn_archive::is_loss;
-use keyturn_chain::{
-    AccountId, AccountProof, Anchor, Entry, Header, Height, StatementPage, encode,
-};
+use keyturn_chain::{AccountId, AccountProof, Anchor, Entry, Header, Height, StatementPage};
 use keyturn_crypto::Hash;
+use keyturn_serve::Connection;
 use keyturn_storage::{ChainReader, damaged};
 use tokio::sync::{Mutex, MutexGuard};
 
 use super::accounts::prove;
+use super::rendered::{Content, Rendered};
 use crate::http::App;
 use crate::http::extract::{Answer, Form, HeldBlocks, Path, Query, malformed, typed};
 use crate::reader::{AccountBlocks, Effort, Reader};
@@ -50,14 +53,6 @@ pub struct Wanted {
     pub form: Form,
 }
 
-/// A page that has passed its check, as it is sent.
-pub struct Rendered {
-    pub bytes: Vec<u8>,
-    /// The height of its header, and the account's running hash there.
-    pub through: Height,
-    pub hash_after: Hash,
-}
-
 /// An account's entries in a range of heights, with the proof that none is left out.
 #[utoipa::path(
     get, path = paths::STATEMENT, tag = "accounts",
@@ -70,13 +65,20 @@ pub async fn statement(
     Path(account): Path<AccountId>,
     Query(query): Query<StatementQuery>,
     State(app): State<Arc<App>>,
+    Extension(connection): Extension<Arc<Connection>>,
     form: Form,
     blocks: HeldBlocks,
 ) -> Answer {
     let has_ended = |reader: &Reader| query.to.is_some() && query.to <= reader.tip().ok();
     let reader = blocks.in_a_halt(|it| has_ended(it) || query.stale == Some(true)).await?;
     let (_, page) = first_page(&app, &reader, account, query, form).await?;
-    Ok(typed(if form == Form::Binary { BINARY } else { "application/json" }, page.bytes))
+    let body = match page.content {
+        Content::Whole(bytes) => Body::from(bytes),
+        Content::Long(record) => {
+            Body::from_stream(stream::iter(record.into_parts(&connection).map(io::Result::Ok)))
+        }
+    };
+    Ok(typed(if form == Form::Binary { BINARY } else { "application/json" }, body))
 }
 
 pub async fn first_page(
@@ -171,7 +173,7 @@ impl Wanted {
             .both(|| self.lead_in(blocks, &turn), || self.without_lead_in(blocks, own, &turn));
         let ((hash_before, earlier), mut page) = (lead_in?, page?);
         page.entries.splice(..0, earlier);
-        Ok(self.render(StatementPage { hash_before, ..page }))
+        Ok(Rendered::of(StatementPage { hash_before, ..page }, self))
     }
 
     fn without_lead_in(
@@ -218,26 +220,6 @@ impl Wanted {
         Entry::set_balances(&mut entries, last.posting.balance);
         let folded = entries.drain(..entries.len().saturating_sub(1));
         Ok((folded.fold(hash.unwrap_or_default(), |hash, next| next.hash_after(&hash)), entries))
-    }
-
-    /// Checks the page as a client will, so that a missing body never passes for a quiet account.
-    pub fn render(self, page: StatementPage) -> Option<Rendered> {
-        let proved = page.check_after(self.hash_before, &self.account, self.from, self.to).ok()?;
-        let (through, hash_after) = (page.header.height, page.anchor.posting().entries_hash);
-        if self.form == Form::Binary {
-            return Some(Rendered { bytes: encode(&page), through, hash_after });
-        }
-        let record = StatementRecord {
-            from: self.from,
-            through: proved.through,
-            next: (proved.through < self.to).then(|| proved.through.next()),
-            opening_balance: proved.opening_balance,
-            closing_balance: proved.closing_balance,
-            entries: proved.entries.iter().map(Into::into).collect(),
-            page: Encoded(page),
-        };
-        let bytes = serde_json::to_vec(&record).expect("a record has a form in JSON");
-        Some(Rendered { bytes, through, hash_after })
     }
 }
 
