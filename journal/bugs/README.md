@@ -215,7 +215,6 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [One node's unproved word still decided](one-nodes-word-decided.md)
 - [A burst did harm where only one link is thin](one-thin-link.md)
 - [One epoch that a keeper could not read held up all later pruning](one-unreadable-epoch-held-up-pruning.md)
-- [Open finds about holds and messages](open-finds-about-holds-and-messages.md)
 - [An output replaced a node's files if they lay behind a link](output-behind-a-link.md)
 - [An output lost its access control list](output-drops-an-acl.md)
 - [An output replaced a genesis and a key](output-replaced-a-genesis-and-a-key.md)
@@ -439,6 +438,10 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A node that nobody heard kept openings for 30 s](unheard-node-keeps-openings.md)
 - [A transfer with no reference paid again once its note was gone](unnamed-transfer-paid-twice.md)
 - [A draft with no reference paid again when its job was repeated](unnamed-draft-paid-twice.md)
+- [The gateway called a declined hold held](repeat-called-a-declined-hold-held.md)
+- [Python showed an ended hold as held](python-showed-an-ended-hold-as-held.md)
+- [A new draft of a declined hold succeeded, and reserved nothing](draft-of-an-ended-hold-succeeded.md)
+- [A dry run passed the rows of a suspended sender](dry-run-passed-a-suspended-sender.md)
 - [One damaged key file kept a signer from starting](one-bad-key-file-stopped-a-signer.md)
 - [The page gave a proposal's new value as the present one](present-value-was-the-new-one.md)
 - [A key file that a node did not need stopped its start](unneeded-key-stops-the-start.md)

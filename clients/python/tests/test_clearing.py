@@ -583,3 +583,16 @@ def test_joint_accounts_send_each_other_order_from_here_and_the_command_line(
     there(issuer, "payment", "draft", rows, "--atomic", out="--out")
     there(issuer, "account", "redeem", "--amount", 100, "--reference", "OUT-2")
     assert money(client, issuer, member) == [(959, 0), (31, 0)]
+
+
+@pytest.mark.parametrize("ending", ["accept_hold", "decline_hold"])
+def test_a_look_up_and_a_repeated_draft_give_the_end_of_a_hold(
+    network, client, bank, tmp_path, ending
+):
+    shop = network.fund(tmp_path / "shop")
+    draft = client.sign_draft(client.draft_hold(bank, shop.account, 5, "H", seconds=600), bank)
+    (held,) = client.submit_draft(draft)
+    assert [it.hold for it in client.look_up(bank.account, "H")] == [Unpaid.HELD]
+    end = getattr(client, ending)(shop, held.order.id).end
+    assert client.look_up(bank.account, "H") == [end]
+    assert client.submit_draft(draft) == [end]

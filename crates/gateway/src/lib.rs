@@ -6,6 +6,7 @@ mod messaging;
 mod metrics;
 mod open_holds;
 pub mod paths;
+mod present;
 mod readiness;
 mod refusal;
 mod routes;
@@ -31,6 +32,7 @@ use tokio::time::{sleep, timeout};
 pub use self::messaging::Messaging;
 use self::metrics::Metrics;
 use self::open_holds::OpenHolds;
+use self::present::Present;
 use self::readiness::Readiness;
 use self::refusal::{Answer, Refusal};
 use self::times::Times;
@@ -76,6 +78,7 @@ struct App {
     readiness: Readiness,
     metrics: Metrics,
     times: Times,
+    present: Present,
     reads: Semaphore,
     statements: Semaphore,
     ends: Semaphore,
@@ -98,6 +101,7 @@ impl Gateway {
             readiness: Readiness::default(),
             metrics: Metrics::default(),
             times: Times::default(),
+            present: Present::default(),
             ends: Semaphore::new(MAX_ENDS),
             queued_reads: Semaphore::new(MAX_READS),
             signing: Arc::default(),

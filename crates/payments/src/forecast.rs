@@ -4,14 +4,15 @@
 use std::collections::{BTreeMap, HashSet};
 
 use itertools::Itertools;
-use keyturn_chain::{Account, AccountId, Action, Height, Reason, Reference, Role};
+use keyturn_chain::{Account, AccountId, Action, Height, Outcome, Reason, Reference, Role};
 use keyturn_client::Error::Redated;
-use keyturn_client::{Attempts, Fate, Light, Paid, Search, Standing};
+use keyturn_client::{Attempts, Fate, HoldState, Light, Paid, Search, Standing};
 
 use crate::{Error, Notice, Notify, Payroll, Result, duplicates, judge};
 
 /// The most frozen receivers that a caller is told of.
 const MAX_WARNINGS: usize = 20;
+const SUSPENDED: &str = "the sender is suspended";
 
 pub struct Forecast {
     pub fates: Vec<Fate>,
@@ -110,7 +111,23 @@ impl Forecast {
                 found => duplicates = found?,
             }
         }
+        let mut lapsed = BTreeMap::new();
+        for (place, fate) in fates.iter().enumerate() {
+            if let Fate::Made(record) = fate
+                && let Some(end) = light.end_of(record).await?
+                && end.outcome != Outcome::Settled
+            {
+                lapsed.insert(place, HoldState::Ended(end).name());
+            }
+        }
+        let is_suspended = |place: usize| {
+            account.standing.suspension().stops_debits()
+                && payroll.payments[place].order(sender, height).role(0).is_debit()
+        };
         let problem = |place: usize| match &fates[place].paid() {
+            Some(_) if lapsed.contains_key(&place) => {
+                Some(format!("its hold was made before, and is {}", lapsed[&place]))
+            }
             Some(paid @ (Paid::Conflict(_) | Paid::Refused(_))) => judge(paid).1,
             Some(paid) => judge(paid).1.map(|reason| format!("it was rejected before: {reason}")),
             None if duplicates.contains_key(&place) => Some(format!(
@@ -118,6 +135,7 @@ impl Forecast {
                  begun, under the reference {}, and no row names that payment",
                 duplicates[&place]
             )),
+            None if is_suspended(place) => Some(SUSPENDED.into()),
             None => match (standings[&payroll.rows[place].to], &payroll.payments[place].action) {
                 (Standing::Unknown, _) => Some(Reason::UnknownReceiver.to_string()),
                 (Standing::Unpayable(reason), Action::Pay { .. } | Action::Hold { .. }) => {
@@ -193,6 +211,9 @@ impl Forecast {
                     Error::Duplicate,
                     "put back the earlier references, or give --allow-duplicates for new payments",
                 ),
+                _ if problem == SUSPENDED => {
+                    (Error::Rejected, "its issuer must reinstate it first")
+                }
                 _ => (Error::Rejected, correct),
             };
             let (count, line) = (self.problems.len(), payroll.rows[*place].line);

@@ -131,6 +131,13 @@ class ClearingCalls(ABC):
                 return now.end.as_earlier()
         return held
 
+    def _end_of(self, outcome: object) -> VerifiedReceipt | None:
+        """The receipt that ended the hold, if `outcome` made one and it has ended."""
+        if not isinstance(outcome, VerifiedReceipt) or outcome.hold is not Unpaid.HELD:
+            return None
+        end = self.hold_state(outcome.order.id).end
+        return end.as_earlier() if end else None
+
     def _is_same_hold(
         self, first: VerifiedReceipt | LogEntry, hold: Hold, details: Details
     ) -> TypeGuard[VerifiedReceipt]:

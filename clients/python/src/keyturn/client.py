@@ -165,9 +165,11 @@ class Client(TermsCalls):
         """Every outcome that the sender's reference has had, oldest first.
 
         Those before the height `since` may be left out. One whose block is pruned is a `LogEntry`.
+        A hold that has ended is given as the receipt of its end.
         """
         name, search = Intent.in_all_spellings(Cancel(), reference), self._search(sender, since)
-        return search.every_outcome(self._queries.account(account_of(sender)), name, since)
+        outcomes = search.every_outcome(self._queries.account(account_of(sender)), name, since)
+        return [self._end_of(it) or it for it in outcomes]
 
     def statement(
         self,
@@ -402,7 +404,7 @@ class Client(TermsCalls):
         results = Submission(self._queries, search, draft).run()
         if draft.rekey is not None and isinstance(results[0], VerifiedReceipt):
             check_not_overtaken(self._queries, results[0], draft.rekey.keys)
-        return results
+        return [self._end_of(it) or it for it in results]
 
     def submit(self, transfer: Transfer, wallet: Wallet | None = None) -> VerifiedReceipt:
         """Sends the same bytes to one node after another, until one proves their outcome.

@@ -66,7 +66,7 @@ impl App {
 
     /// An earlier outcome as it stands now: that of a hold's end in place of `Held`.
     pub(super) async fn up_to_date(&self, record: Record) -> Answer<Record> {
-        let end = self.read(async { Ok(self.light().end_of(&record).await?) });
+        let end = self.queued_read(async { Ok(self.light().end_of(&record).await?) });
         let end = if record.outcome == Outcome::Held { end.await? } else { None };
         Ok(Record { outcome: end.map_or(record.outcome, |end| end.outcome), ..record })
     }

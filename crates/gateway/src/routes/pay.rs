@@ -103,7 +103,16 @@ impl App {
         payment: &Payment,
         paying: impl Future<Output = keyturn_client::Result<Paid>>,
     ) -> Answer<Json<PaymentAnswer>> {
-        let (record, earlier) = match self.pay(paying).await? {
+        // A repeat can get the receipt of an earlier request's order, whose hold may have ended since.
+        let start = async {
+            let is_hold = matches!(payment.action, Action::Hold { .. });
+            Ok(if is_hold { self.present.height(self.light()).await } else { None })
+        };
+        let (paid, start) = tokio::try_join!(self.pay(paying), start)?;
+        let (record, earlier) = match paid {
+            Paid::Now(record) if start.is_none_or(|start| record.height <= start) => {
+                (self.up_to_date(record).await?, false)
+            }
             Paid::Now(record) => (record, false),
             Paid::Before(record) => (self.up_to_date(record).await?, true),
             Paid::Conflict(other) => {

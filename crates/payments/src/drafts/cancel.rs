@@ -12,7 +12,7 @@ use crate::{Error, Payroll, Result};
 pub enum Withdrawal {
     /// It is proved that the payment has had no outcome, and never will.
     Done,
-    /// This order had used the reference first.
+    /// This order had used the reference first. A hold that has ended has the outcome of its end.
     TooLate(Record),
     Unknown(keyturn_client::Error),
 }
@@ -78,6 +78,13 @@ impl Document {
         let client = Client::start_briefly(light.clone());
         let paid =
             client.pay_signed(transfers, payroll.payments(&search), |_, _| on_result()).await;
-        Ok(paid.map_err(Error::of_search)?.into_iter().map(Withdrawal::from).collect())
+        let mut ends =
+            Vec::from_iter(paid.map_err(Error::of_search)?.into_iter().map(Withdrawal::from));
+        for end in &mut ends {
+            if let Withdrawal::TooLate(first) = end {
+                first.outcome = light.end_of(first).await?.map_or(first.outcome, |it| it.outcome);
+            }
+        }
+        Ok(ends)
     }
 }

@@ -1,14 +1,17 @@
 //! One bank's gateway holds money, and another's decides.
 
+use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use keyturn_api::HoldProofs;
+use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 
 use super::clearing::{member, with_issuer};
-use super::{Gateway, earlier, ok, refused, send, with};
+use super::{Gateway, earlier, ok, orders, refused, send, with};
 use crate::operators::api;
 use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, ask, quick, until};
@@ -161,6 +164,39 @@ fn a_silent_node_keeps_nobody_from_learning_that_a_hold_has_ended() {
     }
     assert_eq!(bank.read(&hold)["state"], "accepted");
     assert_eq!(ok(bank.pay(&order))["outcome"], "settled");
+}
+
+#[test]
+fn a_repeat_gives_the_end_of_a_hold_whose_first_answer_was_delayed() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let gate = Arc::new(Mutex::new(()));
+    let (closed, own) = (gate.lock(), gate.clone());
+    let delay = Fault::Edit(Arc::new(move |answer| {
+        drop(own.lock());
+        answer.to_vec()
+    }));
+    let slow = Relay::new(api(&net, 0), "/v1/transfers", delay);
+    let bank = Gateway::start(&sandbox, &format!("--from bank --node {}", slow.url));
+    let order = with(&orders(&sandbox)("H", 5), "hold", 600);
+    let repeat = thread::scope(|scope| {
+        let first = ask(async {
+            let request = bank.request(Method::POST, "/v1/payments").json(&order);
+            let held = async {
+                while sandbox.ok("account show bank")["held"] != "5" {
+                    tokio::time::sleep(Duration::from_millis(50)).await;
+                }
+            };
+            Ok(tokio::select! { _ = request.send() => false, () = held => true })
+        });
+        assert!(first.unwrap(), "its caller has left with no answer");
+        let hold = sandbox.run("receipt get --from bank --reference H").1["id"].take();
+        sandbox.ok(&format!("hold decline {} --from test:1", hold.as_str().unwrap()));
+        let repeat = scope.spawn(|| ok(bank.pay(&order)));
+        until("the repeat waits", || bank.metric("waiting_payments") > 0);
+        drop(closed);
+        repeat.join().unwrap()
+    });
+    assert_eq!(repeat["outcome"], "declined");
 }
 
 /// A gateway reads a hold as this command does, but its time limit cannot be set.

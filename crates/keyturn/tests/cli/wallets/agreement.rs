@@ -115,6 +115,36 @@ fn a_suspended_receiver_stops_a_short_file_and_a_long_one() {
 }
 
 #[test]
+fn a_suspended_sender_fails_a_dry_run_and_sends_nothing() {
+    let (sandbox, net) = with_bank(&quick(1));
+    enact(&sandbox, &net, "--asset EUR --decimals 2 --issuer test:0");
+    write(&sandbox, "to,amount,reference\nTO,1,PAY-A\n");
+    for (only, problems) in [("credits", 0), ("debits", 1)] {
+        sandbox.ok(&format!("account suspend bank --from test:0 --only {only}"));
+        let (status, report) = sandbox.run("pay day.csv --from bank --dry-run");
+        assert_eq!((status, &report["problems"]), (problems, &problems.into()), "{report}");
+    }
+    let (_, report) = sandbox.run("pay day.csv --from bank");
+    assert!(report["stopped"].to_string().contains("the sender is suspended"), "{report}");
+}
+
+#[test]
+fn a_new_draft_and_a_withdrawal_go_by_the_end_of_a_hold() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    for (verb, outcome) in [("decline", "declined"), ("accept", "settled")] {
+        let hold = format!("{HOLD}{verb}");
+        sandbox.ok(&format!("{hold} --draft draft"));
+        sandbox.ok("payment cancel draft --out cancel");
+        sandbox.ok("payment sign cancel --from bank --out cancel");
+        let id = sandbox.ok(&hold)["id"].take();
+        sandbox.ok(&format!("hold {verb} {} --from test:1", id.as_str().unwrap()));
+        let (status, report) = sandbox.run(&format!("{hold} --draft again"));
+        assert_eq!(status == 0, outcome == "settled", "{report}");
+        assert_eq!(sandbox.run("payment submit cancel").1["not_withdrawn"][0]["outcome"], outcome);
+    }
+}
+
+#[test]
 fn a_leg_from_the_settler_to_itself_is_not_counted_as_spent() {
     let (sandbox, _net) = with_bank(&quick(1));
     let (bank, payer) = (id(&sandbox, "bank"), id(&sandbox, "test:2"));
