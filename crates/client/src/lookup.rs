@@ -47,17 +47,30 @@ impl Light {
     }
 
     /// As [`Self::lookup`], with only the former spellings that [`Teller::pay_as`](crate::Teller::pay_as)
-    /// heeds: those from before protocol version 5.
+    /// heeds: those from before protocol version 5, and the one in quotes.
     pub async fn lookup_as(
         &self,
         sender: AccountId,
         text: &ReferenceText,
         search: &Search,
     ) -> Result<Lookup> {
-        Ok(self.look_up(sender, &self.spellings(text), Dating::Any, search).await?.0)
+        self.look_up_as(sender, text, Dating::Any, search).await
     }
 
-    /// As [`Self::outcomes`], for only the orders of `dating`, and with the spellings of [`Self::lookup_as`].
+    /// As [`Self::lookup_as`], for only the orders of `dating`.
+    pub async fn look_up_as(
+        &self,
+        sender: AccountId,
+        text: &ReferenceText,
+        dating: Dating,
+        search: &Search,
+    ) -> Result<Lookup> {
+        let logged = Vec::from_iter([text.reference()].into_iter().chain(self.quoted(text)));
+        Ok(self.outcomes_under(sender, [&self.spellings(text), &logged], dating, search).await?.0)
+    }
+
+    /// As [`Self::outcomes`], for only the orders of `dating`. Former spellings count only before protocol
+    /// version 5.
     pub async fn look_up(
         &self,
         sender: AccountId,

@@ -168,6 +168,12 @@ impl Light {
         [vec![text.reference()], self.former(text)].concat()
     }
 
+    /// The one [former](Self::former) reference that a release can have paid under with protocol version
+    /// 5 in force: 0.4.0 took a text in quotes. It cannot run a network that began with a later version.
+    pub(crate) fn quoted(&self, text: &ReferenceText) -> Option<Reference> {
+        (self.genesis().version <= ProtocolVersion::V5).then(|| hashed(&quoted(text.as_str())))
+    }
+
     /// All other references under which the payment `text` may have been made on this network.
     pub fn former(&self, text: &ReferenceText) -> Vec<Reference> {
         let columns = self.may_have_columns().then(|| text.in_columns());

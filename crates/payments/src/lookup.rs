@@ -21,8 +21,7 @@ pub async fn find(
     (text, created): (&ReferenceText, Option<u64>),
     search: &Search,
 ) -> Result<Found> {
-    let spellings = light.spellings(text);
-    let look_up = async |dating| Ok(light.look_up(sender, &spellings, dating, search).await?.0);
+    let look_up = |dating| light.look_up_as(sender, text, dating, search);
     let found = look_up(Dating::of(created)).await;
     if let Err(Error::NoReceipt(record)) = found {
         return Ok(Found::Outcome(record, None));

@@ -110,14 +110,38 @@ impl Tally<'_> {
     /// Finds the open payments that were made under a former spelling. Sending one finds only its own
     /// reference, since to the chain the others are other payments'.
     pub async fn look_up_former(&mut self, on_result: &mut impl FnMut(usize, &Paid)) -> Result<()> {
+        self.look_up_spellings(self.payments.former, on_result).await
+    }
+
+    /// As [`Self::look_up_former`], for only the `quoted` ones. This machine's index spares the request.
+    pub async fn look_up_quoted(
+        &mut self,
+        quoted: &[(Reference, u32)],
+        on_result: &mut impl FnMut(usize, &Paid),
+    ) -> Result<()> {
+        let may_have = |it: &&Sender| !quoted.is_empty() && it.has_logged() && it.floor().is_none();
+        let Some(state) = self.state.as_ref().filter(may_have) else { return Ok(()) };
+        let references = Vec::from_iter(quoted.iter().map(|it| it.0));
+        let unused = self.light.unused_up_to(self.sender, &references).await;
+        let end = state.account.posting.entries_hash;
+        if unused.is_some_and(|it| it.through >= state.height || it.hash == end) {
+            return Ok(());
+        }
+        self.look_up_spellings(quoted, on_result).await
+    }
+
+    async fn look_up_spellings(
+        &mut self,
+        spellings: &[(Reference, u32)],
+        on_result: &mut impl FnMut(usize, &Paid),
+    ) -> Result<()> {
         if !self.state.as_ref().is_some_and(|state| state.has_logged()) {
             return Ok(());
         }
         let may_be_logged = |&&(_, place): &&(Reference, u32)| {
             self.is_open(place as usize) && self.created(place as usize).is_none()
         };
-        let former =
-            Vec::from_iter(self.payments.former.iter().filter(may_be_logged).map(|it| it.0));
+        let former = Vec::from_iter(spellings.iter().filter(may_be_logged).map(|it| it.0));
         let (light, mut found) = (self.light, Vec::new());
         light.log_entries(self.sender, &former, |it| found.push(Sent::logged(&it.entry))).await?;
         // Another payment under a former spelling must not hide this one's own outcome.

@@ -1,6 +1,6 @@
 //! The directory `used`: a fingerprint of each reference in a lasting account's verified statement, up
-//! to some block. So "unpaid" needs only the statement after that. It is a cache, and no payment's
-//! safety rests on it (journal/proving-unpaid.md).
+//! to some block. So "unpaid" needs only the statement after that. It is a cache: without
+//! it, nodes are asked (journal/proving-unpaid.md).
 
 mod names;
 
@@ -122,11 +122,14 @@ impl Index {
 
     /// Its mark, if it has none of `references`.
     fn lacks(&self, references: &[Reference]) -> io::Result<Option<Bookmark>> {
-        let wanted = references.iter().map(|&it| (Fingerprint::of(it).reference(), 0));
-        let (wanted, mut found) = (Vec::from_iter(wanted.sorted()), Vec::new());
+        let wanted = Vec::from_iter(references.iter().map(|&it| Fingerprint::of(it)));
         let Manifest { mark, runs } = self.manifest()?;
-        runs.into_iter().try_for_each(|name| self.run(name)?.find(&wanted, &mut found))?;
-        Ok(found.is_empty().then_some(mark))
+        for name in runs {
+            if !Fingerprint::among(&wanted, &self.run(name)?)?.is_empty() {
+                return Ok(None);
+            }
+        }
+        Ok(Some(mark))
     }
 
     /// Replaces the index by `runs` and `new`, which reach `mark`. The caller holds the lock.

@@ -29,6 +29,8 @@ pub(super) struct Job {
     pub payment: Payment,
     /// The other references that it may have been made under.
     pub former: Vec<Reference>,
+    /// The one of those that the log may have.
+    pub quoted: Option<Reference>,
     /// Whether its caller means it to have no `created`, even in a dated account.
     pub is_lasting: bool,
     /// Whether it may share an atomic bulk, which another member can make fail.
@@ -38,7 +40,14 @@ pub(super) struct Job {
 
 impl Job {
     pub fn new(payment: Payment) -> Self {
-        Self { payment, former: Vec::new(), is_lasting: false, may_join: false, deadline: None }
+        Self {
+            payment,
+            former: Vec::new(),
+            quoted: None,
+            is_lasting: false,
+            may_join: false,
+            deadline: None,
+        }
     }
 }
 

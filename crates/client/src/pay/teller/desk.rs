@@ -52,6 +52,7 @@ pub(super) struct Desk {
 struct Bulk<'a> {
     desk: &'a Desk,
     payments: Payments<'a>,
+    quoted: Vec<(Reference, u32)>,
     deadlines: Vec<Option<u64>>,
     /// Which of them have had no answer.
     is_open: Mutex<Vec<bool>>,
@@ -239,6 +240,7 @@ impl Desk {
         if jobs.is_empty() {
             return;
         }
+        let quoted = jobs.iter().zip(0..).filter_map(|(job, at)| Some((job.quoted?, at))).collect();
         let deadlines = jobs.iter().map(|job| job.deadline).collect();
         let (mut list, mut former) = (Vec::new(), Vec::new());
         for (place, Job { payment, former: spellings, .. }) in (0..).zip(jobs) {
@@ -248,6 +250,7 @@ impl Desk {
         let bulk = Bulk {
             desk: self,
             payments: Payments { list: &list, former: &former, search: Some(&self.search) },
+            quoted,
             deadlines,
             is_open: Mutex::new(vec![true; list.len()]),
             grouping,
@@ -265,6 +268,7 @@ impl Desk {
         &self,
         list: &[Payment],
         former: &[(Reference, u32)],
+        quoted: &[(Reference, u32)],
     ) -> Result<Vec<Paid>> {
         if !self.light().has_log_now().await? {
             return Err(Error::Unfit(
@@ -278,6 +282,7 @@ impl Desk {
         let mut tally = Tally::new(self.light(), self.account, payments);
         tally.grouping = Grouping::Whole;
         let unused = tally.search_all(None, &mut |_, _| ()).await?;
+        Box::pin(tally.look_up_quoted(quoted, &mut |_, _| ())).await?;
         let searched = tally.results.clone();
         tally.look_up_logged(Proof::Unneeded, &mut |_, _| ()).await?;
         if tally.results.contains(&None) {
@@ -355,6 +360,7 @@ impl Bulk<'_> {
             Some(unused) => unused,
             None => tally.search_all(height, &mut on_result).await?,
         };
+        Box::pin(tally.look_up_quoted(&self.quoted, &mut on_result)).await?;
         self.desk.sign_and_send(&mut tally, unused, &mut on_result).await?;
         let results = tally.results.into_iter().flatten().enumerate();
         results.for_each(|(place, paid)| self.answer(place, Ok(paid)));

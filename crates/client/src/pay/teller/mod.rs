@@ -98,10 +98,16 @@ impl Teller {
     }
 
     /// As [`Self::pay`], for a payment whose reference is that of `text`. It also finds a payment from
-    /// before protocol version 5 under a [former spelling](Light::former).
+    /// before protocol version 5 under a [former spelling](Light::former), and one that
+    /// release 0.4.0 has paid under `text` in quotes.
     pub async fn pay_as(&self, payment: Payment, text: &ReferenceText) -> Result<Paid> {
         self.require_unquoted(&payment, text).await?;
-        self.call(Job { former: self.former(text), ..Job::new(payment) }).await
+        self.call(Job {
+            former: self.former(text),
+            quoted: self.light().quoted(text),
+            ..Job::new(payment)
+        })
+        .await
     }
 
     /// Sends `payments` as one atomic bulk of their own, unless they have had their outcome. They must
@@ -116,12 +122,13 @@ impl Teller {
         payments: &[Payment],
         texts: &[&ReferenceText],
     ) -> Result<Vec<Paid>> {
-        let mut former = Vec::new();
+        let (mut former, mut quoted) = (Vec::new(), Vec::new());
         for (place, text) in (0..).zip(texts) {
             self.require_unquoted(&payments[place as usize], text).await?;
             former.extend(self.former(text).into_iter().map(|reference| (reference, place)));
+            quoted.extend(self.light().quoted(text).map(|reference| (reference, place)));
         }
-        self.0.desk.pay_atomically(payments, &former).await
+        self.0.desk.pay_atomically(payments, &former, &quoted).await
     }
 
     async fn require_unquoted(&self, payment: &Payment, text: &ReferenceText) -> Result<()> {
@@ -130,7 +137,11 @@ impl Teller {
     }
 
     fn former(&self, text: &ReferenceText) -> Vec<Reference> {
-        if self.0.desk.may_have_earlier_orders() { self.light().former(text) } else { Vec::new() }
+        if self.0.desk.may_have_earlier_orders() {
+            self.light().former(text)
+        } else {
+            Vec::from_iter(self.light().quoted(text))
+        }
     }
 
     /// Tries to accept `hold`, which is for this account. Acceptances that come at about the same time

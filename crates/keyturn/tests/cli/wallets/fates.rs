@@ -181,12 +181,21 @@ fn a_quoted_reference_gets_its_first_outcome_and_makes_no_new_payment() {
 }
 
 #[test]
-#[should_panic(expected = "it is paid again")]
-fn known_limit_a_gateway_finds_what_an_earlier_release_paid_in_quotes_under_version_5() {
-    let (sandbox, _net) = with_bank(&quick(1));
-    let first = pay_quoted(&sandbox, "rent");
-    let (_, again) = Gateway::start(&sandbox, "--from bank").pay(&orders(&sandbox)("rent", 1));
-    assert_eq!(again["id"], first["id"], "it is paid again");
+fn a_gateway_finds_what_an_earlier_release_paid_in_quotes_under_version_5() {
+    let version = Some(keyturn_crypto::ProtocolVersion::V5);
+    let (sandbox, _net) =
+        with_bank(&keyturn::localnet::Init { protocol_version: version, ..quick(1) });
+    let (first, order) = (pay_quoted(&sandbox, "rent"), orders(&sandbox));
+    let gateway = Gateway::start(&sandbox, "--from bank");
+    for indexed in [0, first["height"].as_u64().unwrap()] {
+        crate::support::until("it is indexed", || gateway.metric("indexed_height") >= indexed);
+        assert_eq!(gateway.pay(&order("rent", 1)).1["id"], first["id"], "it is paid again");
+        assert_eq!(gateway.read("/v1/payments/rent")["id"], first["id"]);
+    }
+    let list = serde_json::json!({"payments": [order("rent", 1), order("gas", 1)]});
+    let atomic = gateway.request(reqwest::Method::POST, "/v1/atomic").json(&list);
+    refused(409, "conflict", crate::gateway::send(atomic));
+    assert_eq!(balance(&sandbox), 999);
 }
 
 #[test]
