@@ -329,6 +329,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A file's results did not always stop an edited row](results-missed-edited-rows.md)
 - [Resumed nodes certified another block below headers that they had verified](resume-below-verified-headers.md)
 - [A node was resumed minutes after `resume` had failed](resume-outlived-its-command.md)
+- [`resume` took a missing key for an answer](resume-took-a-missing-key-for-an-answer.md)
 - [`resume` passed beside an archive that had grown since the node's start](resume-went-by-an-old-survey.md)
 - [Resumed nodes wrote over the certified history in their archive](resumed-nodes-wrote-over-their-archive.md)
 - [A retention was recorded for the wrong network](retention-of-another-network.md)

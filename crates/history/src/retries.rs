@@ -10,6 +10,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// All other work, and `resume`, wait for a survey.
 const LONGEST_SURVEY_PAUSE: Duration = Duration::from_secs(4);
+/// A start in a halt waits this long for an archive that comes up late, so the pause does not grow yet.
+const START_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(crate) struct Retries {
@@ -40,7 +42,11 @@ struct Backoff {
 
 impl Backoff {
     fn lengthen(&mut self, now: Duration, job: Job) {
-        let longest = if job == Job::Survey { LONGEST_SURVEY_PAUSE } else { LONGEST_PAUSE };
+        let longest = match job {
+            Job::Survey if now < START_TIME => FIRST_PAUSE,
+            Job::Survey => LONGEST_SURVEY_PAUSE,
+            _ => LONGEST_PAUSE,
+        };
         self.pause = (2 * self.pause).clamp(FIRST_PAUSE, longest);
         self.until = now + self.pause;
     }

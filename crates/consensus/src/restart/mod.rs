@@ -292,11 +292,18 @@ impl Restart {
     /// Draws the conclusions from the answers so far.
     pub fn conclude(&mut self, scene: &mut Scene<'_>) {
         // Rule R5. A block after the open one shows that a quorum had stored the open one. If a quorum
-        // now stands before that, disks have been rolled back, and perhaps this one.
+        // now stands before that, some have lost blocks, and unless they say so, perhaps this one.
+        let survey = &self.found.survey;
         if self.archived > scene.open.height
             && self.warrant(scene.open.height).is_none()
-            && self.found.survey.has_stalled(scene.open, scene.own)
+            && survey.has_stalled(scene.open, scene.own)
         {
+            let is_unexplained =
+                survey.has_stalled_for(scene.open, survey.me(), |it| !it.record_lost);
+            if !is_unexplained && !scene.own.is_lost() {
+                // It may only lag. It waits for the blocks, whose last certificate would show a lost vote.
+                return;
+            }
             self.regime.doubt(&mut self.found, scene);
         }
         match &mut self.regime {

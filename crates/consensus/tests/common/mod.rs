@@ -129,6 +129,10 @@ impl Process {
         }
     }
 
+    pub fn skip_to(&mut self, open: Height) {
+        self.core.step(Input::Open(open, self.schedule.clone(), None));
+    }
+
     /// The chain stalls. These peers have just started, and each says whether its record is lost.
     pub fn stall(&mut self, peers: impl IntoIterator<Item = (u32, bool)>) {
         self.core.step(Input::Stalled);

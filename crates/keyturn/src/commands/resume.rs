@@ -103,7 +103,7 @@ async fn resume(
         progress(format_args!("The node is held back, and its last block is {shown}"));
         match at.map(Ok).or_else(ask_for_last_block) {
             Some(at) => require_last_block(&status, at?)?,
-            None => require_no_later_block(&node.get(paths::NETWORK, &()).await?)?,
+            None => require_no_later_block(&settled_network(node).await?)?,
         }
         progress(
             "If this validator has run on another machine or disk, delete the signing.record there \
@@ -170,13 +170,25 @@ fn require_last_block(status: &Status, expected: Checkpoint) -> Result<()> {
     Err(failure("refused", cause))
 }
 
+/// The network's status, once the validators that catch up have had some time to end that.
+async fn settled_network(node: &Node) -> Result<NetworkStatus> {
+    let give_up_at = Instant::now() + SURVEY_WAIT;
+    loop {
+        let network: NetworkStatus = node.get(paths::NETWORK, &()).await?;
+        let is_settled = network.missing.iter().all(|it| it.reason != Absence::Behind);
+        if is_settled || require_no_later_block(&network).is_ok() || Instant::now() >= give_up_at {
+            return Ok(network);
+        }
+        tokio::time::sleep(SURVEY_WAIT / 100).await;
+    }
+}
+
 /// Every quorum includes one of any validators that weigh over a third. So if that many vote here, no
-/// block can be replaced that the others have committed. And a node that answers would have sent its headers.
+/// block can be replaced that the others have committed. And a node that is held back has proved its keys,
+/// and would have sent its headers. Any other reason may be that of a standby, or of no process at all.
 fn require_no_later_block(network: &NetworkStatus) -> Result<()> {
-    let is_unheard =
-        |reason| matches!(reason, Absence::NoLink | Absence::Silent | Absence::SlowDisk);
-    let hears_all =
-        network.unknown.is_empty() && !network.missing.iter().any(|it| is_unheard(it.reason));
+    let hears_all = network.unknown.is_empty()
+        && network.missing.iter().all(|it| it.reason == Absence::HeldBack);
     if hears_all || 3 * network.voting_weight.0 > network.total_weight.0 {
         return Ok(());
     }
@@ -197,4 +209,28 @@ fn ask_for_last_block() -> Option<Result<Checkpoint>> {
         let line = io::stdin().lines().next().transpose()?.unwrap_or_default();
         parse_block(line.trim()).map_err(|cause| failure(BAD_INPUT, cause))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn only_a_validator_that_votes_or_is_held_back_counts_as_heard() {
+        let passes_beside = |reason: Absence| {
+            let network = serde_json::from_value(json!({
+                "height": 9, "halted": true, "quiet_ms": 9000, "cut_off": false, "follower": false,
+                "total_weight": 4, "needed_weight": 3, "voting_weight": 1, "unknown_weight": 0,
+                "missing": [{"validator": 3, "operator": "", "weight": 3, "reason": reason}],
+                "unknown": [], "stranded": false, "time_is_behind": false,
+            }));
+            require_no_later_block(&network.unwrap()).is_ok()
+        };
+        assert!(passes_beside(Absence::HeldBack));
+        for reason in [Absence::NoKey, Absence::OldBuild, Absence::Behind, Absence::NoLink] {
+            assert!(!passes_beside(reason), "{reason:?}");
+        }
+    }
 }

@@ -95,6 +95,27 @@ fn a_needed_validator_whose_record_is_sent_votes_by_itself_and_its_old_home_does
 }
 
 #[test]
+#[ignore = "needs strace, and the right to trace a process"]
+fn a_receive_that_fails_at_any_sync_can_be_repeated() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    net.down().unwrap();
+    let receive = "record receive --home net/node0 sent";
+    for (call, nth) in
+        ["fsync", "fdatasync"].into_iter().flat_map(|it| (1..4).map(move |n| (it, n)))
+    {
+        replace_by_copy(&sandbox, 0);
+        let code = &sandbox.ok("record expect --home net/node0")["code"];
+        sandbox.ok(&format!("record send --home old0 --to {} --out sent", code.as_str().unwrap()));
+        let fault = format!("strace -fo trace -e inject={call}:error=EIO:when={nth}");
+        shell(&sandbox, &format!("! {fault} keyturn {receive}"));
+        sandbox.ok(receive);
+        shell(&sandbox, "rm -r old0 sent");
+    }
+    start_until_voting(&net);
+}
+
+#[test]
 fn a_disk_that_cannot_tell_copies_is_refused_and_a_record_that_leaves_it_is_a_copy() {
     const MOUNT: &str = "mkdir -p blind && mount -t ramfs none blind";
     let sandbox = Sandbox::new();

@@ -126,9 +126,8 @@ impl Shell {
         // Before the status can show a gap, and before the root, which alone would call the epoch whole.
         lack.map_or(Ok(()), |(span, lack)| self.lacks.save(span, lack))?;
         let stock = reconciler.stock();
-        if job == Job::Survey {
-            let last = reconciler.survey().map(|survey| survey.end);
-            node.inbox.push(Command::Input(Input::Archived(last)));
+        if let Some(survey) = reconciler.survey().filter(|_| job == Job::Survey) {
+            node.inbox.push(Command::Input(Input::Archived(survey.end)));
         }
         drop(reconciler);
 

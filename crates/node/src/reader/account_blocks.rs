@@ -95,6 +95,10 @@ impl<'a> AccountBlocks<'a> {
         Ok(posting.map(|posting| Posted { height, read, posting }))
     }
 
+    pub fn reads_archive(&self) -> bool {
+        self.past.is_some()
+    }
+
     pub fn store(&self) -> &'a ChainStore {
         self.store
     }

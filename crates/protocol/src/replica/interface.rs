@@ -50,8 +50,8 @@ pub enum Input {
     StrangeKeys(Vec<keyturn_crypto::Hash>),
     /// The node has an archive, which may show that its disk was rolled back. It comes first.
     ArchiveUnread,
-    /// The archive's last block, or `None` if it is out of reach.
-    Archived(Option<Height>),
+    /// The archive's last block.
+    Archived(Height),
     /// The operator's decision to resume a node that is [`Standing::HeldBack`].
     Resume,
     /// A clean stop: sign nothing more, and say goodbye.

@@ -342,7 +342,7 @@ impl Replica {
             Input::ArchiveUnread => self.awaits_archive_until = now + ARCHIVE_PATIENCE,
             Input::Archived(last) => {
                 self.awaits_archive_until = Duration::ZERO;
-                last.into_iter().for_each(|last| self.step(CoreInput::Archived(last)));
+                self.step(CoreInput::Archived(last));
             }
             Input::Resume => self.step(CoreInput::Resume),
             Input::Goodbye => self.step(CoreInput::Stop),

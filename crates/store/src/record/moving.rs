@@ -12,7 +12,8 @@ use keyturn_crypto::Hash;
 use keyturn_storage::{Record, Recovered};
 use keyturn_verdict::SeatIds;
 
-use super::SigningRecord;
+use super::mark::Mark;
+use super::{KIND, SigningRecord};
 use crate::frame::Preamble;
 use crate::label::FileId;
 use crate::{Coverage, Found, Label, ValueFile};
@@ -94,7 +95,7 @@ impl SigningRecord {
         out.write_all(last)
     }
 
-    /// Takes what [`Self::send`] has made for this place.
+    /// Takes what [`Self::send`] has made for this place. A repeat succeeds until the record is opened.
     pub fn receive(data: &Path, parcel: &[u8]) -> io::Result<()> {
         let frame = parcel.strip_prefix(&preamble().to_bytes()[..]);
         let parcel = frame.and_then(|it| borsh::from_slice(preamble().framing().split(it)?.1).ok());
@@ -104,20 +105,33 @@ impl SigningRecord {
                 "stays as it is, since that file is damaged or is no sent record",
             );
         };
-        if to != Self::place(data)? {
+        let sent = Recovered { records, ids, ..Recovered::default() };
+        let (Found { recovered: own, label: own_label, is_copy }, _) = Self::read(data)?;
+        let has_it = (&own.records, &own.ids, own.lost) == (&sent.records, &sent.ids, false);
+        if to != Self::place(data)? && !(has_it && own_label.as_ref() == Some(&label) && !is_copy) {
             return refusal(
                 data,
                 "is not the file that this was sent to, or has been opened since",
             );
         }
-        let sent = Recovered { records, ids, ..Recovered::default() };
         let floor = sent.last_vote().map_or(Height::GENESIS, |last| last.height.back(1));
-        let own = Self::read(data)?.0.recovered;
         let mut recent = own.votes().map(|vote| vote.statement).filter(|it| it.height >= floor);
         if recent.any(|own| sent.votes().all(|vote| vote.statement != own)) {
             return refusal(data, "holds votes that the sent record lacks");
         }
+        if is_copy || own.lost {
+            Self::condemn(data)?;
+        }
         Self::create(data, &sent, &label).map(drop)
+    }
+
+    /// Replaces the mark with one by which only the present record is lost. A copied mark would
+    /// also condemn the next record, if a crash came before that had its own.
+    fn condemn(data: &Path) -> io::Result<()> {
+        let path = Self::path(data);
+        let preamble = Preamble::parse(&path, KIND, &Preamble::bytes_of(&path)?)?;
+        let mark = Mark::new(data, preamble.map(|it| it.owner).unwrap_or_default());
+        mark.write(u64::MAX).and_then(|()| mark.sync())
     }
 
     fn make_void(data: &Path, label: &Label) -> io::Result<()> {

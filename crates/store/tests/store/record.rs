@@ -345,7 +345,7 @@ fn a_record_that_is_sent_is_intact_in_one_place_and_only_once() {
     assert!(send(old.path(), SigningRecord::place(other.path()).unwrap()).is_err());
     assert!(SigningRecord::receive(new.path(), &parcel[..parcel.len() - 1]).is_err());
     SigningRecord::receive(new.path(), &parcel).unwrap();
-    for data in [&old, &new, &other] {
+    for data in [&old, &other, &copy_of(&new)] {
         assert!(SigningRecord::receive(data.path(), &parcel).is_err());
     }
     for (data, title) in [(&old, Title::Strange), (&new, Title::Earlier), (&other, Title::Strange)]
@@ -353,6 +353,7 @@ fn a_record_that_is_sent_is_intact_in_one_place_and_only_once() {
         let (_, found) = SigningRecord::open(data.path(), KEEPER).unwrap();
         assert_eq!((found.lost, found.ids.unwrap().title(id)), (title == Title::Strange, title));
     }
+    assert!(SigningRecord::receive(new.path(), &parcel).is_err());
     assert_eq!(reopen(new.path()).records, [vote(1, 64)]);
 }
 

@@ -68,6 +68,21 @@ fn a_snapshot_from_before_the_archives_end_is_held_back_and_stays_so() {
 }
 
 #[test]
+fn a_snapshot_is_held_back_by_an_archive_that_comes_up_after_its_first_look() {
+    let sandbox = Sandbox::new();
+    let (net, _) = gone_back(&sandbox, || ());
+    fs::remove_dir_all(sandbox.path("net/node0")).unwrap();
+    sandbox.snapshot("old", "net/node0");
+    fs::rename(sandbox.path("history"), sandbox.path("away")).unwrap();
+    net.start(&[0]).unwrap();
+    let node = net.node(0).unwrap();
+    await_status(&node, "it has stalled", |now| now.halted || now.voting);
+    fs::rename(sandbox.path("away"), sandbox.path("history")).unwrap();
+    let now = await_status(&node, "it has decided", |now| now.record_lost || now.voting);
+    assert!(!now.voting, "{now:?}");
+}
+
+#[test]
 fn resume_is_refused_if_the_newest_headers_are_rotten_or_cannot_be_read() {
     let sandbox = Sandbox::new();
     let (net, lost) = gone_back(&sandbox, || ());

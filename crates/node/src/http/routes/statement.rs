@@ -28,16 +28,20 @@ pub const MAX_TRANSFERS_READ: usize = 200_000;
 /// A page never ends inside a block, so one block with more entries than this makes it long.
 const FEW_ENTRIES: usize = 16_384;
 
-/// A long page takes several times its length while it is made, so a node makes one at a time.
+/// A long page takes several times its length while it is made, so a node makes one at a time from its
+/// disk. Those that need the archive take turns apart, since they may hang with it.
 #[derive(Default)]
-pub struct Turn(OnceLock<MutexGuard<'static, ()>>);
+pub struct Turn {
+    needs_archive: bool,
+    held: OnceLock<MutexGuard<'static, ()>>,
+}
 
 impl Turn {
     /// Blocks until so many entries may be worked on, which lasts until this is dropped.
     pub fn wait_for(&self, entries: usize) {
-        static LONG_PAGE: Mutex<()> = Mutex::const_new(());
+        static LONG_PAGES: [Mutex<()>; 2] = [const { Mutex::const_new(()) }; 2];
         if entries > FEW_ENTRIES {
-            self.0.get_or_init(|| LONG_PAGE.blocking_lock());
+            self.held.get_or_init(|| LONG_PAGES[usize::from(self.needs_archive)].blocking_lock());
         }
     }
 }
@@ -168,7 +172,7 @@ impl Wanted {
         blocks: AccountBlocks<'_>,
         own: (AccountProof, Header),
     ) -> io::Result<Option<Rendered>> {
-        let turn = Turn::default();
+        let turn = Turn { needs_archive: blocks.reads_archive(), ..Turn::default() };
         let (lead_in, page) = blocks
             .both(|| self.lead_in(blocks, &turn), || self.without_lead_in(blocks, own, &turn));
         let ((hash_before, earlier), mut page) = (lead_in?, page?);
@@ -245,5 +249,17 @@ mod tests {
         has_passed.recv_timeout(Duration::from_millis(100)).unwrap_err();
         drop(first);
         has_passed.recv().unwrap();
+    }
+
+    #[test]
+    fn a_long_page_that_waits_for_the_archive_holds_up_none_from_the_disk() {
+        let hung = Turn { needs_archive: true, ..Turn::default() };
+        hung.wait_for(FEW_ENTRIES + 1);
+        let (passed, has_passed) = channel();
+        std::thread::spawn(move || {
+            Turn::default().wait_for(FEW_ENTRIES + 1);
+            passed.send(()).unwrap();
+        });
+        has_passed.recv_timeout(Duration::from_secs(30)).unwrap();
     }
 }
