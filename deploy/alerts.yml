@@ -112,8 +112,8 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} does not prune, since no keeper says that it keeps that history"
-          description: Its disk fills. Give it an `archive`, or name in `keepers` a node that you trust, and that keeps all bodies and signatures or has an archive.
+          summary: "{{ $labels.instance }} does not prune, since too few keepers say that they keep that history"
+          description: Its disk fills. Give it an `archive`, or name in `keepers` two nodes that each keep all bodies and signatures or have an archive.
           runbook: docs/runbook.md#keyturnhistoryhasnokeeper
       - alert: KeyturnBusy
         expr: rate(keyturn_http_responses_total{status="429"}[2m]) > 0

@@ -9,12 +9,20 @@
 | Which blocks are promised? | The node asks the same peer for the seal of the promise's last epoch, and compares its block with its own | Every release answers that, so an old keeper's word is now as strong as a new one's |
 | Does a keeper still need certificates? | A request for a promise of no epochs asks that | An old keeper answers that it has none, so the node keeps them |
 | How many keepers for certificates? | All that are named | The node cannot know which of them keeps certificates while that one is down |
-| How many copies of bodies? | Two, if the operator has named two: two keepers, or the archive and a keeper | Naming a second place should buy safety. Asking for all would let any one keeper's outage fill the disk |
+| How many copies of bodies? | Two keepers, or the archive and a keeper if one is named | A node may come back with an empty disk, and that must cost no data. At first a lone keeper's word still counted, which left that hole in the default. Asking for all would let any one keeper's outage fill the disk |
 
 **Dropped: a hash of a nonce and the epoch's bytes.** A keeper that lies can fetch the epoch from the node that asks, answer, and delete it. An honest one already reads the epoch back, and the seal says which epoch that is. Only a second keeper helps against a liar.
 
-**Dropped: refusing to prune on one copy.** A network with one archive could then never prune.
-
 **Cost.** One more round trip and one seal for each promise. A node that names keepers keeps its certificates while one of them is down or runs an earlier release, which is 59 GB a day with 150 hybrid validators.
 
-**What is left.** With one keeper or one archive, that place has the only copy. Two keepers that vouch from one shared archive are one copy too.
+A node with one keeper stops pruning, and raises `KeyturnHistoryHasNoKeeper`. `discard_last_copy` now means one keeper's word if any is named, so that an operator with only one is not driven to ask nobody.
+
+**Test.** `a_lone_keeper_that_loses_its_disk_costs_no_history`.
+
+## What is left
+
+A node with an archive and no keeper prunes once it has read the epoch back from there. If the archive then loses it, or a copy was mounted in its place just during that reading, the epoch is gone.
+`known_limit_a_lone_archive_that_loses_an_epoch_costs_no_history` shows it. Two keepers that vouch from one shared archive are one copy too.
+
+The same rule would close this, by asking for a keeper beside every archive. It was weighed, and not built. The usual second copy of a bucket is the store's own replica, which a node cannot see, and a keeper that vouches from the shared archive adds nothing.
+So every node of a soundly replicated network would stop pruning on its upgrade, at 78 GB a day, and the easy way out would prove no second copy. A real fix reads each epoch back from a second archive, as from one in `mend_from`, before it prunes.

@@ -159,6 +159,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Links rested on ML-DSA after its retirement](links-rested-on-a-retired-scheme.md)
 - [Verdicts that rested on one node, or on an old state](live-draft-called-void.md)
 - [A node that met damage stayed in `catching up` for good](load-waited-for-a-dropped-snapshot.md)
+- [One keeper's word let a node delete its copy](lone-keeper-had-the-last-copy.md)
 - [A lone validator's record stayed lost for good](lone-validator-stays-lost.md)
 - [Blocks that were full of long bulks did not count as full](long-bulks-never-filled-a-block.md)
 - [A long order that could still settle was answered as rejected](long-order-got-an-old-rejection.md)

@@ -82,7 +82,7 @@ class Host:
                 # It dials no true validator, and they dial a port at which nobody listens.
                 hidden = listening(f"{layout.validators[node]}:{HIDDEN_PORT}")
                 own = network.config(node, hidden, listening(layout.api(node)), forger, False)
-                self._configure(own + network.history(node, layout.prune, forger[0], layout.api(0)))
+                self._configure(own + network.history(node, layout.prune, forger, layout.api(0)))
             case "meet_all":
                 self._configure(layout.config(node, node, forger))
 

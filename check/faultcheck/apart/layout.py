@@ -58,14 +58,14 @@ class Layout:
     def config(self, node: int, validator: int, strangers: list[str]) -> str:
         peers = [*(self.p2p(other) for other in self.nodes if other != validator), *strangers]
         own = listening(self.p2p(node)), listening(self.api(node))
-        history = network.history(validator, self.prune, self.p2p(0), self.api(0))
+        history = network.history(validator, self.prune, peers, self.api(0))
         return network.config(validator, *own, peers, discover=True) + history
 
     def operators_config(self, node: int) -> str:
         """For a copy of that node's home, from which commands reach the node."""
         host, _, port = self.api(node).rpartition(":")
         api = f"{socket.gethostbyname(host)}:{port}"
-        history = network.history(node, self.prune, self.p2p(0), self.api(0))
+        history = network.history(node, self.prune, [self.p2p(0), self.p2p(1)], self.api(0))
         return network.config(node, listening(self.p2p(node)), api, [], discover=True) + history
 
 

@@ -60,14 +60,15 @@ def archivers(nodes: Sequence[int]) -> list[int]:
     return [node for node in nodes if node % 4 == 2]
 
 
-def history(validator: int, prune: bool, keeper_p2p: str | None, keeper_api: str) -> str:
-    """The end of its `config.toml`. Of each four nodes, the third has an archive."""
+def history(validator: int, prune: bool, peers: list[str], keeper_api: str) -> str:
+    """The end of its `config.toml`. Of each four nodes, the third has an archive, and the fourth
+    has the first two of `peers` as its keepers."""
     lines = ["[retention]"]
     if archivers([validator]):
         copies = [f'mend_from = ["http://{keeper_api}"]'] if prune else []
         lines = [f'archive = "{store.ARCHIVE}"', *copies, *lines]
-    if prune and validator % 4 == 3 and keeper_p2p:
-        lines.insert(0, f'keepers = ["{keeper_p2p}"]')
+    if prune and validator % 4 == 3 and peers:
+        lines.insert(0, f"keepers = {json.dumps(peers[:2])}")
     if prune and validator % 4 >= 2:
         lines.append(f"body_blocks = {EPOCH_BLOCKS}")
     if not prune or validator % 4 != 3:
@@ -248,8 +249,8 @@ class Network:
         discover = self.hosts.peer(0, 1) == self.hosts.p2p(1)
         text = config(validator, *own, [*peers, *strangers], discover)
         # Release 0.3 knows no keepers.
-        keeper = None if node in self.outdated else self.hosts.peer(node, 0)
-        text += history(validator, self._prune, keeper, self.hosts.api(0))
+        keepers = [] if node in self.outdated else peers
+        text += history(validator, self._prune, keepers, self.hosts.api(0))
         (self.home(node) / "config.toml").write_text(text)
 
 

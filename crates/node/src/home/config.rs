@@ -84,8 +84,8 @@ pub struct Retention {
     /// disk where lattice accounts sign singly. It is off because an audit at depth `transfers` needs
     /// them: set it where another node keeps them (journal/bulks.md). [default: all]
     pub signature_blocks: Option<u64>,
-    /// With no archive, prune also what no keeper says that it keeps for good. It is off because that
-    /// history is then lost to everyone: set it on test networks (journal/bugs/last-copy-pruned.md).
+    /// With no archive, prune on one keeper's word, or on nobody's if none is named. It is off because
+    /// history can then be lost to everyone: set it on test networks (journal/keepers-word.md).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub discard_last_copy: bool,
 }

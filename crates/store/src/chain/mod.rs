@@ -424,9 +424,7 @@ impl ChainWriter for ChainStore {
     }
 
     fn needs_two_keepers(&self) -> bool {
-        let has_archive =
-            self.applied_retention().is_some_and(|it| it.keeper == Custodian::Archive);
-        self.keepers() > 1 && !has_archive
+        self.applied_retention().is_some_and(|it| it.keeper == Custodian::Peer)
     }
 
     fn first_due_certificate(&self) -> Option<Height> {

@@ -39,9 +39,9 @@ pub struct Retention {
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
 pub enum Custodian {
-    /// The node may discard the last copy.
+    /// The node needs the word of one keeper if it names any, and otherwise may discard the last copy.
     Nobody,
-    /// A peer says that it keeps them for good.
+    /// Two peers say that they keep them for good. One may lie, or lose its disk.
     #[default]
     Peer,
     /// The node has just read them back from its archive.

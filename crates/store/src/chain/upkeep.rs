@@ -47,8 +47,10 @@ pub(super) struct Pruning {
 }
 
 impl Pruning {
+    /// Whose release an epoch waits for.
     fn custodian(&self) -> Option<Custodian> {
-        self.retention.map(|it| it.keeper)
+        let least = if self.keepers > 0 { Custodian::Peer } else { Custodian::Nobody };
+        self.retention.map(|it| it.keeper.max(least))
     }
 
     /// Whether an epoch takes a keeper's promise first, and then a reading from the archive.
@@ -105,11 +107,12 @@ impl ChainStore {
     }
 
     /// Uses up the release of `epoch`, and says whether it may be pruned at this moment.
-    fn take_release(&self, keeper: Custodian, epoch: u64) -> bool {
+    fn take_release(&self, epoch: u64) -> bool {
         let pruning = &mut *self.0.pruning.lock();
         let [is_released, is_promised] = [&mut pruning.released, &mut pruning.promised]
             .map(|releases| !releases.take(&only(epoch)).is_empty());
-        keeper == Custodian::Nobody || (is_released && (is_promised || !pruning.needs_both()))
+        pruning.custodian() == Some(Custodian::Nobody)
+            || (is_released && (is_promised || !pruning.needs_both()))
     }
 
     /// The epochs whose bodies or signatures go only on a keeper's word.
@@ -122,8 +125,7 @@ impl ChainStore {
     /// The first epoch whose certificates a keeper may still need, if the node waits for any.
     fn certificates_needed_from(&self) -> Option<u64> {
         let pruning = self.0.pruning.lock();
-        (pruning.keepers > 0 && pruning.custodian() != Some(Custodian::Nobody))
-            .then_some(pruning.certified_below)
+        (pruning.keepers > 0).then_some(pruning.certified_below)
     }
 
     /// The epochs whose certificates go once the keepers need them no more.
@@ -196,11 +198,11 @@ impl ChainStore {
         let due = if has_snapshot { self.unkept(retention) } else { Prunable::default() };
         let pruning = &mut *self.0.pruning.lock();
         pruning.released.take(&without(pruning.released.all(), due.epochs().iter()));
-        let released = match retention.keeper {
-            Custodian::Nobody => due.epochs(),
-            Custodian::Peer | Custodian::Archive => pruning.released.all(),
-        };
         pruning.retention = Some(retention);
+        let released = match pruning.custodian() {
+            Some(Custodian::Nobody) => due.epochs(),
+            _ => pruning.released.all(),
+        };
         pruning.waiting = Prunable {
             bodies: without(due.bodies.clone(), released.iter()),
             signatures: without(due.signatures.clone(), released.iter()),
@@ -247,7 +249,7 @@ impl ChainStore {
         self.0.disk.look();
         bodies.note_whole_epochs()?;
         let (due, released) = self.plan_pruning(retention);
-        let take_release = |epoch| self.take_release(retention.keeper, epoch);
+        let take_release = |epoch| self.take_release(epoch);
         bodies.remove(&(&due.bodies & &released), take_release)?;
         index.prune(epochs.start(self.first_kept_epoch(retention.body_blocks)), &bodies.held())?;
         self.read_back_some();

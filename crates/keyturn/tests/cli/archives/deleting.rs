@@ -85,7 +85,7 @@ fn an_epoch_with_a_lost_body_stays_on_the_disk_and_holds_up_no_other() {
 }
 
 #[test]
-fn with_no_archive_a_node_prunes_only_once_a_peer_keeps_all_for_good() {
+fn with_no_archive_a_node_prunes_only_once_its_keepers_keep_all_for_good() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&Init { archive: None, ..pruning(1, directory(&sandbox)) });
     let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
@@ -93,6 +93,7 @@ fn with_no_archive_a_node_prunes_only_once_a_peer_keeps_all_for_good() {
     follower(&sandbox, &net, "pruner", |config| config.retention.body_blocks = Some(1_000_000));
     follower(&sandbox, &net, "stripper", |config| config.retention.signature_blocks = Some(1));
     let keeper = follower(&sandbox, &net, "keeper", |_| ());
+    follower(&sandbox, &net, "second", |_| ());
     let list = |names: &[&str]| name_keepers(&sandbox, &net, names);
     // The keeper is linked too, but as a stranger.
     list(&["pruner", "stripper"]);
@@ -102,7 +103,7 @@ fn with_no_archive_a_node_prunes_only_once_a_peer_keeps_all_for_good() {
     wait_blocks(&net, 0, 30);
     assert_eq!(status(&node).unwrap().earliest.local_bodies, Height(1));
 
-    list(&["keeper"]);
+    list(&["keeper", "second"]);
     let file = format!("bodies/{:012}.bodies", height_of(&paid).0 / 10);
     until("it prunes the payment", || !net.home(0).data_dir().join(&file).exists());
     until("the keeper serves it", || {
@@ -117,6 +118,7 @@ fn the_word_of_a_validator_lets_a_node_prune_only_if_its_operator_names_it_as_a_
     let wary = follower(&sandbox, &net, "wary", |config| config.retention.body_blocks = Some(1));
     let trusting = follower(&sandbox, &net, "trusting", |config| {
         (config.retention.body_blocks, config.keepers) = (Some(1), config.peers.clone());
+        config.retention.discard_last_copy = true;
     });
     wait_blocks(&net, 0, 40);
     load_until_a_snapshot(&sandbox, &net);
@@ -135,6 +137,7 @@ fn a_node_whose_archive_is_gone_lets_no_peer_prune() {
     let node = net.node(0).unwrap();
     let peer = follower(&sandbox, &net, "peer", |config| {
         (config.retention.body_blocks, config.keepers) = (Some(1), config.peers.clone());
+        config.retention.discard_last_copy = true;
     });
     await_status(&node, "it has begun", |now| now.archived > Some(Height(50)));
     fs::rename(sandbox.path("history"), sandbox.path("away")).unwrap();
@@ -159,8 +162,10 @@ pub fn beside_a_keeper(
     (net, keeper, paid)
 }
 
-fn rely_on_the_keeper(sandbox: &Sandbox, net: &Localnet) {
+/// Lets node 0 prune on that one node's word.
+pub fn rely_on_the_keeper(sandbox: &Sandbox, net: &Localnet) {
     name_keepers(sandbox, net, &["keeper"]);
+    restart_with(sandbox, net, |config| config.retention.discard_last_copy = true);
 }
 
 pub fn name_keepers(sandbox: &Sandbox, net: &Localnet, names: &[&str]) {

@@ -1,6 +1,6 @@
 //! Whose word lets a node prune.
 
-use super::deleting::{beside_a_keeper, name_keepers};
+use super::deleting::{beside_a_keeper, name_keepers, rely_on_the_keeper};
 use super::*;
 
 fn first_body(net: &Localnet) -> Height {
@@ -37,7 +37,7 @@ fn a_keeper_of_another_history_lets_nobody_prune() {
     load_until_a_snapshot(&sandbox, &net);
 
     await_status(&start_home(&sandbox, &net, "keeper").1, "it is up", |now| now.height > parted);
-    name_keepers(&sandbox, &net, &["keeper"]);
+    rely_on_the_keeper(&sandbox, &net);
     let file = net.home(0).data_dir().join(format!("bodies/{:012}.bodies", parted.0 / 10 + 1));
     until("the node has refused the keeper's word", || {
         assert!(file.exists(), "the last copy is gone");
@@ -45,6 +45,33 @@ fn a_keeper_of_another_history_lets_nobody_prune() {
             .unwrap()
             .contains("a keeper has another block")
     });
+}
+
+#[test]
+fn a_lone_keeper_that_loses_its_disk_costs_no_history() {
+    let sandbox = Sandbox::new();
+    let (net, _, paid) = beside_a_keeper(&sandbox, |_| ());
+    name_keepers(&sandbox, &net, &["keeper"]);
+    wait_for_many_answers(&net);
+    stop_home(&sandbox, "keeper");
+    fs::remove_dir_all(sandbox.path("keeper/data")).unwrap();
+    let node = net.node(0).unwrap();
+    assert_eq!(look_up(&node, &paths_of(&paid)[0][0]), Ok(height_of(&paid)));
+    assert!(metric(&node, "epochs_without_keeper") > 0.0);
+}
+
+#[test]
+#[should_panic(expected = "the archive had the last copy")]
+fn known_limit_a_lone_archive_that_loses_an_epoch_costs_no_history() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&pruning(1, directory(&sandbox)));
+    let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
+    wait_blocks(&net, 0, 60);
+    load_until_a_snapshot(&sandbox, &net);
+    await_pruning(&node, height_of(&paid));
+    objects::remove(&sandbox, "history", "bodies", height_of(&paid).0 / 10);
+    let audit = format!("{AUDIT} --node {} --to {} --timeout 5", node.url(), height_of(&paid));
+    assert_eq!(sandbox.run(&audit).0, 0, "the archive had the last copy");
 }
 
 #[test]
