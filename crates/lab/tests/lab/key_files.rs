@@ -10,9 +10,10 @@ use keyturn_chain::{
     Schedule, Statement, ValidatorId, Vote, Weight,
 };
 use keyturn_crypto::{Hash, Keys, ProtocolVersion, PublicKey, Scheme, SecretKey, Signer};
-use keyturn_ledger::{Batch, Bundle, KeySizes, State, allocation, is_disk_fault};
+use keyturn_ledger::{Batch, Bundle, KeySizes, Restore, State, allocation, is_disk_fault};
 use keyturn_protocol::executor::{Executor, Input, Job, Now, Output, Settings, Stop};
 use keyturn_protocol::{Done, Task};
+use keyturn_storage::ChainWriter;
 use keyturn_store::{ChainStore, Retention, write_genesis_accounts};
 use tempfile::TempDir;
 
@@ -231,6 +232,24 @@ fn a_file_of_keys_that_could_not_be_read_is_taken_back_with_its_increment_once_i
     let node = Node::start(&genesis, data.path());
     assert!(path.exists() && files(data.path(), "increments").len() == 1);
     assert_has_every_key(&node, root);
+}
+
+#[test]
+fn keys_that_cannot_be_written_fail_the_snapshot_and_the_upkeep_with_no_panic() {
+    let ((genesis, state), data) = (first_state(), TempDir::new().unwrap());
+    let store = ChainStore::open_sized(data.path(), &genesis, SIZES).unwrap();
+    std::fs::remove_dir(data.path().join(KEYS)).unwrap();
+    let frozen = state.freeze();
+    let restore = Restore::new(&genesis, frozen.manifest(), None).unwrap();
+    let mut restore = restore.keeping_keys_in(store.key_store());
+    let chunk = frozen.into_chunks().next().unwrap();
+    restore.add(0, &chunk).unwrap();
+    for error in [
+        restore.to_stored(0, &chunk).unwrap_err(),
+        store.maintain(Retention::default()).unwrap_err(),
+    ] {
+        assert!(error.to_string().starts_with("cannot store an account's keys"), "{error}");
+    }
 }
 
 /// A node turns this panic into a plain stop. Any other user of the ledger has to catch it.

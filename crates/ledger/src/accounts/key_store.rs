@@ -13,7 +13,7 @@ use std::fmt::Debug;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 /// Numbered files.
 pub trait KeyDisk: Debug + Send + Sync {
@@ -66,6 +66,8 @@ const SHORT_FILE_SHARE: u32 = 64;
 pub struct KeyStore {
     shelf: Arc<Shelf>,
     files: Mutex<Files>,
+    /// Why a state first had to keep keys in memory alone.
+    unwritten: OnceLock<io::Error>,
 }
 
 /// What a store shares with its files.
@@ -117,7 +119,7 @@ pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl KeyStore {
     pub fn new(disk: Arc<dyn KeyDisk>, sizes: KeySizes) -> Arc<Self> {
         let shelf = Shelf { disk, sizes, memory_left: sizes.memory_bytes.into() }.into();
-        Arc::new(Self { shelf, files: Mutex::default() })
+        Arc::new(Self { shelf, files: Mutex::default(), unwritten: OnceLock::new() })
     }
 
     pub(crate) fn fits_memory(&self, bytes: u64) -> bool {
@@ -144,6 +146,15 @@ impl KeyStore {
         disk.write_at(file.number, bytes, offset)?;
         file.bytes.fetch_add(bytes.len() as u64, Relaxed);
         Ok(Place::new(file.clone(), offset, bytes.len() as u32))
+    }
+
+    pub(crate) fn note_unwritten(&self, cause: io::Error) {
+        self.unwritten.get_or_init(|| cause);
+    }
+
+    pub(crate) fn require_written(&self) -> io::Result<()> {
+        let Some(cause) = self.unwritten.get() else { return Ok(()) };
+        Err(io::Error::new(cause.kind(), format!("cannot store an account's keys: {cause}")))
     }
 
     /// The place that a snapshot names. It fails if the file is absent or too short.
@@ -178,8 +189,9 @@ impl KeyStore {
         named.iter().try_for_each(|&file| self.shelf.disk.sync(file))
     }
 
-    /// Syncs if this much has been appended since it last did.
+    /// Syncs if this much has been appended since it last did. It fails if any keys could not be written.
     pub fn sync_beyond(&self, unsynced_bytes: u64) -> io::Result<()> {
+        self.require_written()?;
         let due = lock(&self.files).last.as_mut().and_then(|(file, synced)| {
             *synced =
                 Some(file.bytes.load(Relaxed)).filter(|it| *it >= *synced + unsynced_bytes)?;

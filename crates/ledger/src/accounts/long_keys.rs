@@ -12,7 +12,7 @@ use keyturn_crypto::{Hash, Owner, Suite};
 use super::key_store::{KeyStore, Place, lock};
 
 /// How the message of a panic begins whose cause is the disk, and no bug.
-const DISK_FAULT: &str = "the disk has failed to ";
+const DISK_FAULT: &str = "the disk has failed to give an account's keys";
 
 /// Whether a panic with this message says that the disk has failed accounts' keys.
 pub fn is_disk_fault(message: &str) -> bool {
@@ -20,10 +20,9 @@ pub fn is_disk_fault(message: &str) -> bool {
 }
 
 /// Going on without a key would give valid transfers another verdict than every other node does.
-fn stop(verb: &str, error: io::Error) -> ! {
+fn stop(error: io::Error) -> ! {
     panic!(
-        "{DISK_FAULT}{verb} an account's keys: {error}. Check the disk, and start the node again: it \
-         then loads the keys anew"
+        "{DISK_FAULT}: {error}. Check the disk, and start the node again: it then loads the keys anew"
     )
 }
 
@@ -98,21 +97,22 @@ impl LongKeys {
         Ok(Self { fingerprint, width, mix, stored: Stored::filed(place, keys.as_ref()) })
     }
 
-    /// The same keys in a file of `store`, unless they are there already.
-    ///
-    /// # Panics
-    /// If the disk fails, since the memory would otherwise grow with no bound.
+    /// The same keys in a file of `store`, unless they are there already. If the disk fails they stay
+    /// in memory, and [`KeyStore::sync_beyond`] then fails, as does any snapshot that has them.
     #[inline]
     pub(super) fn filed_in(&self, store: &KeyStore) -> Option<Self> {
         let Stored::Passing(keys) = &self.stored else { return None };
-        let place = store.append(&encode(keys)).unwrap_or_else(|error| stop("take", error));
+        let place =
+            store.append(&encode(keys)).map_err(|error| store.note_unwritten(error)).ok()?;
         Some(Self { stored: Stored::filed(place, Some(keys)), mix: self.mix.clone(), ..*self })
     }
 
     /// Their name in a new snapshot. This moves them if their file is to go, and mends that if the
     /// memory has them, since nothing else would read it before the next start.
     pub(crate) fn name(&self, store: &KeyStore) -> io::Result<KeyName> {
-        let Stored::Filed(place, copy) = &self.stored else { panic!("a table files its keys") };
+        let Stored::Filed(place, copy) = &self.stored else {
+            return Err(store.require_written().expect_err("a table files its keys"));
+        };
         if !store.keeps(&lock(place)) {
             let moved = store.append(&encode(&*self.try_load()?))?;
             *lock(place) = moved;
@@ -144,7 +144,7 @@ impl LongKeys {
     /// # Panics
     /// If the disk does not return them.
     pub(super) fn load(&self) -> Cow<'_, Owner> {
-        self.try_load().unwrap_or_else(|error| stop("give", error))
+        self.try_load().unwrap_or_else(|error| stop(error))
     }
 }
 

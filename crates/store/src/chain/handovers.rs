@@ -1,6 +1,6 @@
 //! The changes of committee, in one file.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,8 +12,9 @@ use keyturn_storage::Damage;
 use parking_lot::{Mutex, RwLock};
 
 use super::fence::FENCE_KEY;
+use super::salvage;
 use crate::file_set::FileSet;
-use crate::frame::{Preamble, damaged, is_damage};
+use crate::frame::{Payload, Preamble, damaged, is_damage};
 use crate::frame_file::{Frames, Place};
 use crate::layout::{Folder, HANDOVERS};
 use crate::small_files::Cache;
@@ -26,7 +27,7 @@ const CACHED_BYTES: usize = 64;
 pub(super) type StandIns<'a> = &'a mut dyn FnMut(u32) -> io::Result<Option<Committee>>;
 
 /// What is kept in memory of each committee.
-#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Outline {
     era: Era,
     hash: Hash,
@@ -36,6 +37,13 @@ impl Outline {
     fn of(committee: &Committee) -> Self {
         Self { era: Era::of(committee), hash: committee.hash() }
     }
+}
+
+/// That of a frame which holds `value`.
+fn stamp_of(value: &impl BorshSerialize) -> io::Result<(u32, u32)> {
+    let mut payload = Payload::default();
+    payload.add(&borsh::to_vec(value)?);
+    Ok(payload.head(0)?.stamp())
 }
 
 #[derive(Debug)]
@@ -87,8 +95,12 @@ impl Handovers {
         let held =
             RwLock::new(HeldCommittees { lowest: Arc::clone(&genesis), outlines: VecDeque::new() });
         let handovers = Self { files, genesis, held, cache, damaged: Mutex::default() };
-        handovers
-            .hold_with(lowest, &mut |it| if it <= mendable { stand_ins(it) } else { Ok(None) })?;
+        let stand_ins = &mut |it| if it <= mendable { stand_ins(it) } else { Ok(None) };
+        handovers.hold_with(lowest.clone(), stand_ins)?;
+        if handovers.newest() < synced {
+            handovers.take_back(synced)?;
+            handovers.hold_with(lowest, stand_ins)?;
+        }
         if handovers.newest() < synced {
             let cause = format!("the handover to committee {synced} is damaged or gone");
             return Err(damaged(&handovers.path(), cause));
@@ -102,6 +114,45 @@ impl Handovers {
             handovers.files.append(ONLY_FILE, key, &())?;
         }
         handovers.files.sync().map(|()| handovers)
+    }
+
+    /// Writes the handovers up to `newest` again that damage has cut off, if that one is among them.
+    /// A search can find a stranger's bytes, so the cache must know each. One that the damage has hit
+    /// gets an empty frame, which reads as damaged until a peer has mended it.
+    fn take_back(&self, newest: u32) -> io::Result<()> {
+        let (cached, mut found) = (self.cache.read()?, BTreeMap::new());
+        for handover in salvage::handovers(&self.files.folder)? {
+            let (number, own) = (handover.committee.number, Outline::of(&handover.committee));
+            let known = Some((own, stamp_of(&handover)?));
+            found.extend((cached(number.into()) == known).then_some((number, handover)));
+        }
+        if !found.contains_key(&newest) {
+            return Ok(());
+        }
+        tracing::warn!(path = %self.path().display(), "taking back the handovers behind damage");
+        crate::frame::count_damage();
+        self.files.set_tail_aside(ONLY_FILE)?;
+        for number in 1..=newest {
+            let key = number.into();
+            match (self.files.place(ONLY_FILE, key)?, found.get(&number), cached(key)) {
+                (None, Some(handover), _) => self.files.append(ONLY_FILE, key, handover)?,
+                (None, None, Some((outline, _))) => {
+                    self.cache.write(key, &(outline, stamp_of(&())?))?;
+                    self.files.append(ONLY_FILE, key, &())?;
+                    self.note_damaged(number);
+                }
+                _ => {}
+            }
+        }
+        self.files.sync()
+    }
+
+    fn note_damaged(&self, number: u32) {
+        if self.damaged.lock().insert(number) {
+            let path = self.path();
+            tracing::warn!(path = %path.display(), number, "a stored handover is damaged, so peers are asked for it");
+            crate::frame::count_damage();
+        }
     }
 
     pub fn path(&self) -> PathBuf {
@@ -146,10 +197,8 @@ impl Handovers {
             return Ok(None);
         }
         let read = self.files.require(ONLY_FILE, number.into()).and_then(|place| place.value());
-        if read.as_ref().is_err_and(is_damage) && self.damaged.lock().insert(number) {
-            let path = self.path();
-            tracing::warn!(path = %path.display(), number, "a stored handover is damaged, so peers are asked for it");
-            crate::frame::count_damage();
+        if read.as_ref().is_err_and(is_damage) {
+            self.note_damaged(number);
         }
         read.map(Some)
     }

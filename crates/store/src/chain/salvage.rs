@@ -1,7 +1,7 @@
 //! Searches the files of sealed epochs and handovers for what lies behind damage.
 //!
-//! A search cannot tell a frame from a stranger's bytes in a payload, so the store itself uses none.
-//! The caller has to verify what it gets here as it would a peer's answer.
+//! A search cannot tell a frame from a stranger's bytes in a payload. So the caller has to
+//! verify what it gets here as it would a peer's answer.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -81,14 +81,17 @@ impl Salvage {
     /// What looks like the committee of this number.
     pub fn committee(&mut self, number: u32) -> io::Result<Option<Committee>> {
         if self.found_committees.is_none() {
-            let found =
-                search::<Frame<Handover>>(&self.handovers, handovers::ONLY_FILE, 1, |_| true)?;
-            let whole =
-                found.into_iter().filter(|(_, it)| it.header.next_committee == it.committee.hash());
-            self.found_committees = Some(whole.map(|(_, it)| it.committee).collect());
+            let found = handovers(&self.handovers)?;
+            self.found_committees = Some(found.map(|it| it.committee).collect());
         }
         Ok(self.found_committees.iter().flatten().find(|it| it.number == number).cloned())
     }
+}
+
+/// All that looks like a handover.
+pub(super) fn handovers(folder: &Folder) -> io::Result<impl Iterator<Item = Handover>> {
+    let found = search::<Frame<Handover>>(folder, handovers::ONLY_FILE, 1, |_| true)?.into_iter();
+    Ok(found.map(|(_, it)| it).filter(|it| it.header.next_committee == it.committee.hash()))
 }
 
 /// Reads a value of so many `frames` wherever one may begin: at the first frame of the file or of a

@@ -1,15 +1,16 @@
 //! The slow reading that finds rot.
 
 use std::time::{Duration, Instant};
+use std::{fs, iter};
 
-use keyturn_chain::Height;
-use keyturn_storage::{ChainReader, Damage};
+use keyturn_chain::{Committee, Height, Roster, encode};
+use keyturn_storage::{ChainReader, ChainWriter, Damage};
 use keyturn_store::Retention;
 use tempfile::tempdir;
 
 use crate::references::entries;
 use crate::retention::snapshot;
-use crate::support::{Chain, flip, maintain};
+use crate::support::{Chain, files, flip, maintain};
 
 #[test]
 fn rot_in_what_nobody_reads_is_found_in_the_background() {
@@ -55,10 +56,49 @@ fn a_head_that_rots_in_an_open_file_is_mended_before_the_next_start() {
 }
 
 #[test]
-#[should_panic(expected = "is damaged or gone")]
-fn known_limit_a_store_opens_with_a_damaged_head_among_its_handovers() {
-    let (data, chain) = (tempdir().unwrap(), Chain::new(55));
-    chain.commit(&mut chain.open(data.path()), 55);
-    flip(&data.path().join("handovers/000000000000.handovers"), 60);
-    chain.open(data.path());
+fn damage_to_any_byte_but_the_newest_handovers_own_stops_no_start() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(39));
+    let (mut store, path) =
+        (chain.open(data.path()), data.path().join("handovers/000000000000.handovers"));
+    chain.commit(&mut store, 35);
+    let mut good = vec![store.handover(1).unwrap().unwrap()];
+    let mut ends = vec![fs::metadata(&path).unwrap().len() as usize];
+    for number in 2..=3 {
+        let mut next = good[0].clone();
+        let first_height = Height(30 * u64::from(number));
+        next.committee =
+            Committee::new(Roster { number, first_height, ..Roster::clone(&next.committee) });
+        next.header.next_committee = next.committee.hash();
+        store.append_handover(&next).unwrap();
+        good.push(next);
+        ends.push(fs::metadata(&path).unwrap().len() as usize);
+    }
+    store.sync().unwrap();
+    drop(store);
+    let whole = files(data.path());
+    // Single bits of the heads and payloads, and then a run of bytes across two handovers.
+    let bits = (50..ends[1]).step_by(29).chain([ends[0] + 9, ends[1] + 9]).map(|at| at..at + 1);
+    for bytes in bits.chain(iter::once(ends[0] - 100..ends[0] + 100)) {
+        fs::remove_dir_all(path.parent().unwrap())
+            .and(fs::create_dir(path.parent().unwrap()))
+            .unwrap();
+        whole.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        bytes.clone().for_each(|at| flip(&path, at));
+        drop(chain.open(data.path()));
+        let mut store = chain.open(data.path());
+        assert_eq!(store.header(Height(35)).unwrap().as_ref(), Some(chain.header(35)));
+        for (handover, end) in good.iter().zip(&ends) {
+            let (number, payload) = (handover.committee.number, end - encode(handover).len()..*end);
+            if bytes.start < payload.end && payload.start < bytes.end {
+                assert!(store.handover(number).is_err(), "{bytes:?}");
+                assert!(
+                    matches!(store.damage(), Some(Damage::Handover { number: it, .. }) if it == number)
+                );
+                store.mend_handover(handover).unwrap();
+            }
+            assert_eq!(store.handover(number).unwrap().as_ref(), Some(handover), "{bytes:?}");
+        }
+        drop(store);
+        assert_eq!(chain.open(data.path()).handover(1).unwrap().as_ref(), Some(&good[0]));
+    }
 }
