@@ -8,12 +8,7 @@
 
 **Cost.** A `transfer` from a lasting account takes one more request to each node.
 
-**Left.** A gateway does not ask the log for the quoted form, so it pays again what release 0.4.0 paid in quotes under version 5, if its caller drops them.
-That look-up was not built. It would put a request to every node, and the wait for a silent one, before each bulk.
-
 **Tests.** `a_quoted_reference_gets_its_first_outcome_and_makes_no_new_payment` and `a_network_that_began_at_version_5_is_asked_for_former_spellings_too`.
-
-**Expected to fail:** `a_gateway_finds_what_an_earlier_release_paid_in_quotes_under_version_5`.
 
 ## Gateways and tellers
 
@@ -22,3 +17,5 @@ They now ask the machine's own index of the account's references, and ask the no
 
 **Cost.** Each bulk takes a search of the index. While a lasting account has no index, each bulk takes a request to every node. A network that begins with a version above 5 needs neither.
 A new payment whose text 0.4.0 has paid in quotes for something else now gets `conflict` at a gateway, as it does from a wallet.
+
+**Test.** `a_gateway_finds_what_an_earlier_release_paid_in_quotes_under_version_5`.

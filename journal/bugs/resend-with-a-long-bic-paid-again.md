@@ -10,4 +10,10 @@
 
 **Test.** `a_resend_with_the_long_bic_meets_the_payment_that_the_short_one_met`.
 
-**What remains.** To the chain the two spellings are two references. The same tester had both paid while one still waited in a halt, in a dated account before the index had the first, and after a JSON payment from before version 5. No fix was tried.
+## The two routes still both paid
+
+The same tester had both paid while one still waited in a halt, in a dated account before the index had the first, and after a JSON payment from before version 5. To the chain the two spellings are two references, and a read of the log sees none of those three.
+
+**Fix.** The transaction first takes the other spelling with [a claim](../claims-of-transactions.md), which also gives the cost.
+
+**Tests.** `a_retry_in_json_at_another_copy_does_not_pay_beside_a_waiting_transaction`, `a_claim_never_passes_for_the_outcome_of_its_transaction`, and the three whose names have `under_its_short_bic`.

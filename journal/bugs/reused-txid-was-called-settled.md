@@ -13,7 +13,6 @@ A tester of payments passed the first version with an `EndToEndId` that repeats 
 | Compare the settlement date with the payment's block | A bank may date a resend anew, and would get `RJCT` for a paid transaction |
 | Mark transactions with a UETR too | A UETR is unique by its definition. Leaving those orders as they were keeps them the same at gateways of both releases |
 
-**Cost.** A payment of release 0.4.0 has no mark, so a reuse of its `TxId` with the same amount and bank still passes for a resend. So does a reused UETR.
-A gateway of 0.4.0 knows a marked payment only by its receiver and amount. With another directory or a faulty group header, it rejects the resend.
+That memo [made release 0.4.0 reject resends](old-gateway-rejected-a-resend.md), so the mark has moved to [a claim](../claims-of-transactions.md). That entry has the cost, the mark of a UETR, and what remains.
 
-**Tests.** `another_payment_under_an_old_txid_is_a_duplicate_and_a_resend_is_not`, `a_payment_with_no_mark_is_known_without_its_block`.
+**Tests.** `another_payment_under_an_old_txid_is_a_duplicate_and_a_resend_is_not`, `from_version_6_another_payment_under_an_old_uetr_is_not_called_settled`.

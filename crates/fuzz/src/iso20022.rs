@@ -4,6 +4,7 @@
 use std::collections::HashSet;
 
 use keyturn_chain::{Action, Outcome, Reason};
+use keyturn_crypto::ProtocolVersion;
 use keyturn_iso20022::{Currency, Directory, Ending, Message, Proved, Scheme};
 
 pub fn check(input: &[u8]) {
@@ -22,7 +23,8 @@ pub fn check(input: &[u8]) {
         .insert("BBBBFRPP", None, "ab".repeat(32).parse().expect("it is an id"))
         .expect("it is new");
     let now = "2027-01-05T00:00Z[UTC]".parse().expect("it is a time");
-    let plan = Scheme { currency, directory: &directory, now }.plan(&message);
+    let plan = Scheme { currency, directory: &directory, now, version: ProtocolVersion::newest() }
+        .plan(&message);
     let Ok(plan) = plan else { return };
     let (mut seen, mut paid) =
         (HashSet::new(), plan.iter().filter(|it| it.action != Action::Cancel));

@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use keyturn_chain::Outcome;
 use keyturn_client::{Paid, Stages, Statistics};
+use keyturn_iso20022::Claim;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -47,6 +48,11 @@ impl Metrics {
     pub fn count_payment(&self, paid: Option<&Paid>, wait: Duration) {
         use keyturn_client::Error::*;
         let result = match paid {
+            Some(Paid::Now(it) | Paid::Before(it) | Paid::Conflict(it))
+                if Claim::has(it.outcome) =>
+            {
+                return;
+            }
             Some(Paid::Now(record)) => {
                 self.waits.observe(wait.as_secs_f64());
                 match record.outcome {

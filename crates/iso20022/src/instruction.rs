@@ -4,6 +4,7 @@ use keyturn_chain::{
     AccountId, Action, Amount, Details, Height, Order, Outcome, Reason, Reference, TransferId,
 };
 
+use crate::Claim;
 use crate::directory::Agent;
 use crate::due::Deadline;
 use crate::report::{Code, Fault, Status};
@@ -14,9 +15,10 @@ use crate::summary::Summary;
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Instruction {
     pub reference: Reference,
-    /// The reference with the debtor agent's id as the message spells it, if that is another.
-    /// A bank may have paid the transaction under it by another route.
-    pub as_spelled: Option<Reference>,
+    /// Its order must wait until this has an outcome.
+    pub claim: Option<Claim>,
+    /// The height at which another transaction has claimed its `TxId`.
+    pub(crate) rival_since: Option<Height>,
     pub action: Action,
     pub details: Details,
     /// Why it is cancelled.
@@ -69,9 +71,26 @@ impl Instruction {
     /// Makes it a cancellation, since its deadline has come. One with no deadline stays as it is.
     pub fn expire(&mut self) {
         if let Some(deadline) = self.deadline.take() {
-            (self.action, self.details, self.fault) =
-                (Action::Cancel, Details::NONE, Some(deadline.fault));
+            self.cancel(deadline.fault);
         }
+    }
+
+    fn cancel(&mut self, fault: Fault) {
+        (self.action, self.details, self.deadline) = (Action::Cancel, Details::NONE, None);
+        self.fault.get_or_insert(fault);
+    }
+
+    /// Takes in the `first` outcome of its claim's reference. True if that order may have paid it, so
+    /// that its own must not be sent.
+    pub fn heed_claim(&mut self, sender: AccountId, first: Proved) -> bool {
+        let Claim { reference, memo } = self.claim.take().expect("it has a claim");
+        let bare = Order::new(sender, reference, first.id.last_valid(), Claim::action(sender));
+        let own = Order { details: Details { created: None, memo }, ..bare };
+        if Claim::has(first.outcome) && own.id() != first.id {
+            self.rival_since = Some(first.height);
+            self.cancel(Code::Duplicate.because("another transaction has its TxId"));
+        }
+        !first.outcome.is_rejected()
     }
 
     /// `None` if its reference has a payment that may or may not be this one, or an open hold that may
@@ -80,7 +99,9 @@ impl Instruction {
         let (proved, cause) = match ending {
             Ending::Other(first, order) if first.may_pay() => {
                 let cause = "another payment has its UETR or TxId";
-                return match self.intent.is_met_by(&order.expect("it may pay"))? {
+                // A claim says nothing of a payment that came before it.
+                let is_rivals = self.rival_since.is_some_and(|it| it < first.height);
+                return match !is_rivals && self.intent.is_met_by(&order.expect("it may pay"))? {
                     true => (first.outcome == Outcome::Settled).then_some(Status::Settled(first)),
                     false => Some(Status::Rejected(Code::Duplicate.because(cause), Some(first))),
                 };
@@ -106,7 +127,7 @@ impl Instruction {
         } else if !first.may_pay() {
             return Some(Ending::Other(first, None));
         }
-        // It may have been paid before it became too late, and release 0.4.0 wrote no mark.
+        // It may have been paid before it became too late, or before memos had marks.
         let Intent { summary, receiver, amount, .. } = self.intent.clone();
         order.action = Action::Pay { receiver: receiver?, amount: amount? };
         [Summary { mark: None, ..summary.clone()? }, summary?].iter().find_map(|summary| {
@@ -129,16 +150,18 @@ impl Intent {
         let has_amount = self.amount == Some(*amount);
         match Summary::read(&order.details.memo) {
             Some(paid) if (&paid.currency, paid.sum) == (&own.currency, own.sum) => {
-                if paid.mark.zip(own.mark.as_ref()).is_some_and(|(paid, own)| paid != *own) {
-                    Some(false)
-                } else if self.agent.ids().any(|id| id == paid.agent) {
+                let is_met = if self.agent.ids().any(|id| id == paid.agent) {
                     let is_for_another = self.receiver.is_some() && !has_receiver;
                     (!is_for_another || !self.namesakes.contains(receiver)).then_some(true)
                 } else if self.agent.is_other_than(&paid.agent) {
                     (!has_receiver).then_some(false)
                 } else {
                     has_receiver.then_some(true)
-                }
+                };
+                // Either the UETR is used again, or a resend has changed what it should not.
+                let differs =
+                    paid.mark.zip(own.mark.as_ref()).is_some_and(|(paid, own)| paid != *own);
+                is_met.filter(|&is_met| !(is_met && differs))
             }
             _ if has_amount => has_receiver.then_some(true),
             _ => Some(false),

@@ -2,11 +2,12 @@
 //!
 //! 1. [`Message::parse`] reads a pacs.008.
 //! 2. [`Scheme::plan`] gives each of its transactions an [`Instruction`], which pays or cancels it.
-//! 3. The caller sends those, and [`Instruction::status`] judges what the chain has proved.
+//! 3. The caller sends those, each after its [`Claim`], and [`Instruction::status`] judges what the chain has proved.
 //! 4. [`Message::report`] writes the pacs.002.
 //!
 //! A [`Statement`] writes a camt.053.
 
+mod claim;
 mod directory;
 mod due;
 mod elements;
@@ -20,6 +21,7 @@ mod statement;
 mod summary;
 mod xml;
 
+pub use claim::Claim;
 pub use directory::Directory;
 pub use instruction::{Ending, Instruction, Proved};
 pub use message::Message;

@@ -8,7 +8,7 @@
 use itertools::Itertools;
 use jiff::ZonedDateTime;
 use keyturn_chain::{Action, Amount, Details, Reference};
-use keyturn_crypto::Hash;
+use keyturn_crypto::{Hash, ProtocolVersion};
 use uuid::Uuid;
 
 use crate::directory::{Agent, normal};
@@ -17,7 +17,7 @@ use crate::money::Decimal;
 use crate::report::{Code, Fault};
 use crate::scan::Fields;
 use crate::summary::Summary;
-use crate::{Currency, Directory, Error, Instruction, Message, due};
+use crate::{Claim, Currency, Directory, Error, Instruction, Message, due};
 
 /// How one account takes messages.
 #[derive(Debug, Clone)]
@@ -26,6 +26,7 @@ pub struct Scheme<'a> {
     pub directory: &'a Directory,
     /// Settlement dates are in its zone.
     pub now: ZonedDateTime,
+    pub version: ProtocolVersion,
 }
 
 impl Scheme<'_> {
@@ -37,9 +38,12 @@ impl Scheme<'_> {
         };
         let names: Vec<_> = transactions.iter().zip(1..).map(name).try_collect()?;
         let (uses, totals) = (names.iter().copied().counts(), message.check_totals());
+        // A gateway of release 0.4.0 may reject the resend of a payment whose memo it would not have
+        // written. It cannot follow a later version.
+        let may_mark = self.version > ProtocolVersion::V5;
         let instruction = |(fields, reference): (&Fields, Reference)| {
             let agent = paid_agent(header, fields);
-            let (amount, summary) = (self.amount(fields), Summary::of(fields, &agent));
+            let (amount, summary) = (self.amount(fields), Summary::of(fields, &agent, may_mark));
             let receiver = self.directory.account(&agent, self.currency);
             let due = due::require(&self.now, header, fields);
             let payment = totals.clone().and_then(|()| {
@@ -53,7 +57,8 @@ impl Scheme<'_> {
             let memo = summary.as_ref().filter(|_| payment.is_ok()).map(Summary::memo);
             Instruction {
                 reference,
-                as_spelled: as_spelled(fields).filter(|it| *it != reference),
+                claim: claim(fields, reference),
+                rival_since: None,
                 fault: payment.clone().err(),
                 deadline: due.ok().flatten().filter(|_| payment.is_ok()),
                 action: payment.unwrap_or(Action::Cancel),
@@ -98,6 +103,15 @@ fn reference(fields: &Fields) -> Result<Reference, &'static str> {
     }
 }
 
+/// With no other spelling, it has a reference that nothing else uses.
+fn claim(fields: &Fields, own: Reference) -> Option<Claim> {
+    fields.get("PmtId/UETR").is_none().then(|| {
+        let spelled = as_spelled(fields).filter(|it| *it != own);
+        Claim::new(spelled.unwrap_or_else(|| hashed("pacs.008 claim", &own.to_string())), fields)
+    })
+}
+
+/// The reference with the debtor agent's id as the message spells it.
 fn as_spelled(fields: &Fields) -> Option<Reference> {
     let agent = ["BICFI", "BIC", "ClrSysMmbId/MmbId"]
         .iter()

@@ -6,7 +6,6 @@ use keyturn_chain::Memo;
 use keyturn_crypto::Hash;
 
 use crate::directory::Agent;
-use crate::elements::CUSTOMERS;
 use crate::money::Decimal;
 use crate::scan::Fields;
 
@@ -18,18 +17,18 @@ pub(crate) struct Summary {
     pub currency: String,
     pub sum: Decimal,
     pub agent: String,
-    /// A UETR names one payment for ever, but a bank may use a `TxId` again. So a transaction with no
-    /// UETR is marked with a hash of what no resend changes.
+    /// A hash of `EndToEndId`, which shows a UETR that is used again.
     pub mark: Option<String>,
 }
 
 impl Summary {
-    pub fn of(fields: &Fields, agent: &Agent) -> Option<Self> {
+    pub fn of(fields: &Fields, agent: &Agent, may_mark: bool) -> Option<Self> {
+        let is_marked = may_mark && fields.get("PmtId/UETR").is_some();
         Some(Self {
             currency: fields.currency.clone(),
             sum: Decimal::parse(fields.get("IntrBkSttlmAmt")?)?,
             agent: agent.ids().next()?.to_owned(),
-            mark: fields.get("PmtId/UETR").is_none().then(|| mark(fields)),
+            mark: fields.provided("PmtId/EndToEndId").filter(|_| is_marked).map(mark),
         })
     }
 
@@ -64,13 +63,6 @@ pub fn is_of_transaction(memo: &Memo) -> bool {
     Summary::read(memo).is_some()
 }
 
-/// Payments keep their marks for ever, so this rule must never change. A bank may mend a customer's
-/// name before a resend, so customers count only if nothing else names the payment.
-fn mark(fields: &Fields) -> String {
-    let paths: &[_] = match fields.provided("PmtId/EndToEndId") {
-        own @ Some(_) if own != fields.get("PmtId/TxId") => &["PmtId/EndToEndId"],
-        _ => &CUSTOMERS,
-    };
-    let texts = ["PmtId/TxId"].iter().chain(paths).map(|it| fields.get(it).unwrap_or_default());
-    Hash::raw(Vec::from_iter(texts).join("\n").as_bytes()).to_string()[..MARK_DIGITS].to_owned()
+pub(crate) fn mark(text: &str) -> String {
+    Hash::raw(text.as_bytes()).to_string()[..MARK_DIGITS].to_owned()
 }

@@ -11,7 +11,9 @@ use jiff::ZonedDateTime;
 use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_chain::{Action, Reference};
 use keyturn_client::{Error, Paid, Record, ReferenceText};
-use keyturn_iso20022::{Currency, Ending, Instruction, MAX_BYTES, Message, Proved, Scheme, Status};
+use keyturn_iso20022::{
+    Claim, Currency, Ending, Instruction, MAX_BYTES, Message, Proved, Scheme, Status,
+};
 use keyturn_payments::period::now_ms;
 use keyturn_serve::extract::{Payload, typed};
 use tokio::time::timeout;
@@ -48,11 +50,11 @@ pub async fn transfer(State(app): State<Arc<App>>, body: Payload<MAX_BYTES>) -> 
     // The body counts toward the limit on memory for as long as its transactions wait.
     let read = move || Ok((reader.plan(&body.bytes, &currency)?, body));
     let ((message, mut plan), _body) = off_thread(read).await?;
-    let known = app.known_outcomes(&message, &plan).await?;
+    let known = app.known_outcomes(&message, &mut plan).await?;
     // The answer `reused` says that nothing is on its way.
     for (instruction, _) in plan.iter().zip(&known).filter(|(_, known)| known.is_none()) {
-        for spelling in instruction.as_spelled.into_iter().chain([instruction.reference]) {
-            app.require_no_other_time(spelling, None).await?;
+        for reference in references(instruction) {
+            app.require_no_other_time(reference, None).await?;
         }
     }
     let records = timeout(COMMIT_TIMEOUT + GRACE, app.outcomes(&mut plan, known)).await;
@@ -71,11 +73,25 @@ pub async fn off_thread<T: Send + 'static>(
     tokio::task::spawn_blocking(work).await.map_err(|error| Refusal::new(500, "internal", error))?
 }
 
+/// Those that it may still send an order under.
+fn references(instruction: &Instruction) -> impl Iterator<Item = Reference> + use<> {
+    instruction.claim.as_ref().map(|it| it.reference).into_iter().chain([instruction.reference])
+}
+
+fn proved(Record { id, height, outcome }: Record) -> Proved {
+    Proved { id, height, outcome }
+}
+
 impl App {
     fn plan(&self, bytes: &[u8], currency: &Currency) -> Answer<(Message, Vec<Instruction>)> {
         let message = Message::parse(bytes).map_err(Refusal::malformed)?;
         let directory = &self.gateway.messaging.directory;
-        let scheme = Scheme { currency, directory, now: ZonedDateTime::now() };
+        let scheme = Scheme {
+            currency,
+            directory,
+            now: ZonedDateTime::now(),
+            version: self.light().version(),
+        };
         let plan = scheme.plan(&message).map_err(Refusal::malformed)?;
         // The teller would refuse such a transaction only after it has taken the others.
         for (instruction, number) in plan.iter().zip(1..) {
@@ -90,20 +106,19 @@ impl App {
     async fn known_outcomes(
         &self,
         message: &Message,
-        plan: &[Instruction],
+        plan: &mut [Instruction],
     ) -> Answer<Vec<Option<Record>>> {
         let objection = message.objection();
         // A resend need not sign the cancellations again that have had their outcome.
         let cancels_many =
             plan.iter().filter(|it| it.action == Action::Cancel).count() > FIRST_WAVE;
         let asked =
-            plan.iter().filter(|it| objection.is_some() || cancels_many || it.as_spelled.is_some());
-        let asked =
-            Vec::from_iter(asked.flat_map(|it| [Some(it.reference), it.as_spelled]).flatten());
-        let logged = self.logged(asked).await?;
-        let known = Vec::from_iter(plan.iter().map(|it| {
-            let spelled = it.as_spelled.and_then(|it| logged.get(&it));
-            logged.get(&it.reference).or(spelled.filter(|it| !it.outcome.is_rejected())).copied()
+            plan.iter().filter(|it| objection.is_some() || cancels_many || it.claim.is_some());
+        let logged = self.logged(asked.flat_map(references).collect()).await?;
+        let known = Vec::from_iter(plan.iter_mut().map(|it| {
+            let claimed = it.claim.as_ref().and_then(|it| logged.get(&it.reference));
+            let spelled = claimed.and_then(|&first| self.heed(it, first));
+            logged.get(&it.reference).copied().or(spelled)
         }));
         match objection {
             Some(cause) if known.contains(&None) => Err(Refusal::malformed(cause)),
@@ -129,7 +144,7 @@ impl App {
         Ok(found)
     }
 
-    /// Sends each instruction whose outcome is not `known`.
+    /// Sends the orders of each instruction whose outcome is not `known`, one after another.
     async fn outcomes(
         &self,
         plan: &mut [Instruction],
@@ -138,7 +153,7 @@ impl App {
         while known.contains(&None) {
             let open = plan.iter_mut().zip(&mut known).filter(|(_, known)| known.is_none());
             let (mut cancelled, mut paid): (Vec<_>, Vec<_>) =
-                open.partition(|(it, _)| it.action == Action::Cancel);
+                open.partition(|(it, _)| it.claim.is_none() && it.action == Action::Cancel);
             let ends = tokio::join!(self.send_all(&mut paid), self.send_in_waves(&mut cancelled));
             ends.0.and(ends.1)?;
         }
@@ -161,23 +176,33 @@ impl App {
         Ok(())
     }
 
-    /// Notes the first outcome of each one's reference. One that is too late stays open, to be cancelled.
+    /// Sends each one's next order. It stays open if it needs another after that.
     async fn send_all(&self, open: &mut [Open<'_>]) -> Answer<()> {
         let sends = Vec::from_iter(open.iter().map(|(instruction, _)| self.send(instruction)));
         for (end, (instruction, known)) in join_all(sends).await.into_iter().zip(open) {
-            **known = end?;
-            if known.is_none() {
-                instruction.expire();
+            match end? {
+                Some(first) => **known = self.heed(instruction, first),
+                None => instruction.expire(),
             }
         }
         Ok(())
     }
 
-    /// Gives the first outcome of the instruction's reference, or `None` if its deadline has come.
+    /// The transaction's outcome, if that is the `first` one under the reference of its next order.
+    fn heed(&self, instruction: &mut Instruction, first: Record) -> Option<Record> {
+        let account = self.teller().account();
+        (instruction.claim.is_none() || instruction.heed_claim(account, proved(first)))
+            .then_some(first)
+    }
+
+    /// Gives the first outcome under the next order's reference, or `None` if its deadline has come.
     async fn send(&self, instruction: &Instruction) -> Answer<Option<Record>> {
-        let Instruction { reference, action, details, .. } = instruction;
-        let (action, memo) = (action.clone(), details.memo.clone());
-        let paying = self.teller().pay_lasting_by(instruction.deadline(), *reference, action, memo);
+        let Instruction { reference, action, details, claim, .. } = instruction;
+        let (deadline, reference, action, memo) = match claim {
+            Some(it) => (None, it.reference, Claim::action(self.teller().account()), &it.memo),
+            None => (instruction.deadline(), *reference, action.clone(), &details.memo),
+        };
+        let paying = self.teller().pay_lasting_by(deadline, reference, action, memo.clone());
         match self.pay(paying).await? {
             Paid::Now(record) | Paid::Before(record) | Paid::Conflict(record) => Ok(Some(record)),
             Paid::Refused(Error::Late) => Ok(None),
@@ -189,7 +214,7 @@ impl App {
 
     async fn status(&self, instruction: Instruction, first: Record) -> Answer<Status> {
         let present = self.up_to_date(first).await?;
-        let proved = Proved { id: first.id, height: first.height, outcome: present.outcome };
+        let proved = proved(present);
         let ending = match instruction.ending(self.teller().account(), proved) {
             Some(ending) => ending,
             None => {

@@ -7,6 +7,7 @@ use axum::extract::State;
 use keyturn_api::BINARY;
 use keyturn_chain::{Height, Subject};
 use keyturn_client::{Record, Search};
+use keyturn_iso20022::{Claim, reference_of_text};
 use keyturn_payments::{Found, find};
 use keyturn_serve::extract::{Path, Query, typed};
 use serde::Deserialize;
@@ -71,7 +72,19 @@ pub async fn receipt(
 async fn outcome(app: &App, Name(text): &Name, which: Which) -> Answer<(Record, Option<Subject>)> {
     let (created, since) = (which.created.map(|it| it.0), which.since.unwrap_or_default());
     let search = Search { since, ..app.gateway.search.clone() };
-    match find(app.light(), app.teller().account(), (text, created), &search).await? {
+    let (light, account) = (app.light(), app.teller().account());
+    let mut found = find(light, account, (text, created), &search).await?;
+    let transaction = match &found {
+        Found::Outcome(record, _) if Claim::has(record.outcome) => reference_of_text(text.as_str()),
+        Found::Unpaid { .. } if created.is_none() => {
+            app.transaction_named(text).await?.map(|it| it.1)
+        }
+        _ => None,
+    };
+    if let Some(reference) = transaction {
+        found = Box::pin(find(light, account, (&reference.into(), None), &search)).await?;
+    }
+    match found {
         Found::Outcome(record, subject) => Ok((record, subject)),
         Found::Dated(receipt) => {
             let order = &receipt.transfer.order;
@@ -83,11 +96,6 @@ async fn outcome(app: &App, Name(text): &Name, which: Which) -> Answer<(Record, 
             Err(Refusal::new(409, "created_needed", cause).with(|body| body.first = Some(first)))
         }
         Found::Unpaid { through } => {
-            if created.is_none()
-                && let Some(receipt) = app.transaction_named(text).await?
-            {
-                return Ok((Record::of(&receipt), Some(Subject::Transfer(receipt.into()))));
-            }
             let proved = format!(
                 "the statement proves that it had no outcome from height {since} through {through}. An \
                  attempt that is under way can still get one"

@@ -8,11 +8,13 @@ use axum::extract::State;
 use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_chain::{Action, Floor, Reference};
 use keyturn_client::{Error, Light, Paid, Payment, Record};
+use keyturn_iso20022::Claim;
 use keyturn_payments::period::now_ms;
 use keyturn_payments::{Found, find};
 use keyturn_serve::extract::Payload;
 use tokio::time::timeout;
 
+use super::spelling::claimed;
 use crate::refusal::{Answer, Refusal};
 use crate::wire::{ErrorBody, MAX_PAYMENT_BYTES, PaymentAnswer, PaymentRequest, Time};
 use crate::{App, in_time, paths};
@@ -47,6 +49,10 @@ fn latest_created(light: &Light) -> u64 {
 
 /// The answer to a request whose reference the order `other` has.
 pub(super) fn conflict(other: &Record, reference: Reference) -> Refusal {
+    // A claim is rejected, though its transaction may be paid.
+    if Claim::has(other.outcome) {
+        return claimed();
+    }
     let cause = format!("the order {} has this reference, and differs from this one", other.id);
     let first = Some(PaymentAnswer::of(other, reference));
     Refusal::new(409, "conflict", cause).with(|body| body.first = first)
@@ -66,7 +72,9 @@ impl App {
     pub(super) async fn require_unused(&self, request: &PaymentRequest) -> Answer<()> {
         let created = request.created.map(|it| it.0);
         let text = &request.reference.0;
-        let Some(other) = Box::pin(self.transaction_named(text)).await? else { return Ok(()) };
+        let Some((first, reference)) = Box::pin(self.transaction_named(text)).await? else {
+            return Ok(());
+        };
         // The log does not show a dated payment's own outcome.
         let own = async {
             let (account, search) = (self.teller().account(), &self.gateway.search);
@@ -75,7 +83,7 @@ impl App {
         if created.is_some() && matches!(self.queued_read(own).await?, Found::Outcome(..)) {
             return Ok(());
         }
-        Err(conflict(&Record::of(&other), other.transfer.order.reference))
+        Err(conflict(&self.up_to_date(first).await?, reference))
     }
 
     /// Refuses a dated account's reference that has been paid with another `created`.

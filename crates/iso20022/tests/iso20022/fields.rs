@@ -50,9 +50,9 @@ fn a_change_to_any_field_counts_unless_the_manual_calls_that_field_harmless() {
     assert!(dropped.len() > 15);
     for form in &forms {
         let order = |text: &str| {
-            bank.plan(text)
-                .ok()
-                .map(|it| (it[0].reference, it[0].action.clone(), it[0].details.clone()))
+            bank.plan(text).ok().map(|it| {
+                (it[0].reference, it[0].action.clone(), it[0].details.clone(), it[0].claim.clone())
+            })
         };
         assert_ne!(bank.only(form).action, Action::Cancel);
         for (path, end) in elements(form) {

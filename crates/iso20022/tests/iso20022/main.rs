@@ -4,6 +4,7 @@ mod reading;
 mod schemas;
 
 use keyturn_chain::{AccountId, Action, Amount, Height, Outcome, TransferId};
+use keyturn_crypto::ProtocolVersion;
 use keyturn_iso20022::{Currency, Directory, Ending, Instruction, Message, Proved, Scheme, Status};
 
 const TRANSFER: &str = include_str!("transfer.xml");
@@ -35,6 +36,7 @@ fn transaction() -> &'static str {
 struct Bank {
     currency: Currency,
     directory: Directory,
+    version: ProtocolVersion,
 }
 
 impl Bank {
@@ -42,7 +44,11 @@ impl Bank {
     fn new(currency: &str, agents: &[&str]) -> Self {
         let mut directory = Directory::default();
         (1..).zip(agents).for_each(|(byte, it)| directory.insert(it, None, account(byte)).unwrap());
-        Self { currency: Currency::new(currency, None).unwrap(), directory }
+        Self {
+            currency: Currency::new(currency, None).unwrap(),
+            directory,
+            version: ProtocolVersion::V5,
+        }
     }
 
     fn usual() -> Self {
@@ -51,9 +57,9 @@ impl Bank {
 
     /// It is 5 January 2027 in its zone, and still the day before in UTC.
     fn plan(&self, text: &str) -> keyturn_iso20022::Result<Vec<Instruction>> {
-        let Self { currency, directory } = self;
+        let Self { currency, directory, version } = self;
         let now = "2027-01-05T08:00+11:00[+11:00]".parse().unwrap();
-        let scheme = Scheme { currency, directory, now };
+        let scheme = Scheme { currency, directory, now, version: *version };
         let message = Message::parse(text.as_bytes())?;
         message.objection().map_or_else(|| scheme.plan(&message), Err)
     }

@@ -1,6 +1,6 @@
 use keyturn_chain::{Action, Details, Height, Memo, Order, Outcome, Reason};
-use keyturn_crypto::Hash;
-use keyturn_iso20022::{Ending, Instruction};
+use keyturn_crypto::{Hash, ProtocolVersion};
+use keyturn_iso20022::{Claim, Ending, Instruction, Proved};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -191,22 +191,56 @@ fn no_directory_or_fault_gives_one_transaction_both_statuses() {
     }
 }
 
+/// The answer to `text` once `first` has settled at height 5, and `claimer` has made its claim at `height`.
+fn after_claim(first: &str, (claimer, height): (&str, u64), text: &str) -> &'static str {
+    let (bank, sender) = (&Bank::usual(), account(0));
+    let Claim { reference, memo } = bank.only(claimer).claim.unwrap();
+    let bare = Order::new(sender, reference, Height(9), Claim::action(sender));
+    let id = Order { details: Details { created: None, memo }, ..bare }.id();
+    let (mut own, outcome) = (bank.only(text), Outcome::Rejected(Reason::ZeroAmount));
+    assert!(!own.heed_claim(sender, Proved { id, height: Height(height), outcome }));
+    let paid = Proved { id: order(bank, first).id(), height: Height(5), outcome: Outcome::Settled };
+    code(&own.status(own.ending(sender, paid).unwrap()).unwrap())
+}
+
 #[test]
 fn another_payment_under_an_old_txid_is_a_duplicate_and_a_resend_is_not() {
-    let (bank, named) = (&Bank::usual(), edited(UETR, ""));
-    let first = &order(bank, &named);
+    let named = edited(UETR, "");
     let mark = &Hash::raw(b"TX-1\nINV-1").to_string()[..8];
-    assert_eq!(first.details.memo.as_bytes(), format!("EUR 12.5 BBBBFRPPXXX #{mark}").as_bytes());
-    assert_eq!(after(first, bank, &named.replace("INV-1", "INV-2")), "AM05");
-    assert_eq!(after(first, bank, &named.replace("Ann", "Anne").replace("2025", "2026")), "ACSC");
+    let claim = Bank::usual().only(&named).claim.unwrap();
+    assert_eq!(claim.memo.as_bytes(), format!("pacs.008 #{mark}").as_bytes());
+    let after = |first: &str, text: &str| after_claim(first, (first, 4), text);
+    assert_eq!(after(&named, &named.replace("INV-1", "INV-2")), "AM05");
+    assert_eq!(after(&named, &named.replace("Ann", "Anne").replace("2025", "2026")), "ACSC");
 
     let unnamed = named.replace("INV-1", "NOTPROVIDED");
-    let first = &order(bank, &unnamed);
-    assert_eq!(after(first, bank, &unnamed.replace("Ann Lee", "Cy Fox")), "AM05");
-    assert_eq!(after(first, bank, &unnamed.replace("Ann Lee", "ANN  LEE")), "ACSC");
+    assert_eq!(after(&unnamed, &unnamed.replace("Ann Lee", "Cy Fox")), "AM05");
+    assert_eq!(after(&unnamed, &unnamed.replace("Ann Lee", "ANN  LEE")), "ACSC");
 
     let greek = named.replace("INV-1", "TX-1").replace("Ann Lee", "Άννα");
-    assert_eq!(after(&order(bank, &greek), bank, &greek.replace("Άννα", "Ζωή")), "AM05");
+    assert_eq!(after(&greek, &greek.replace("Άννα", "Ζωή")), "AM05");
+}
+
+#[test]
+fn a_later_claim_of_another_transaction_does_not_reject_a_paid_one() {
+    let paid = edited(UETR, "");
+    assert_eq!(after_claim(&paid, (&paid.replace("INV-1", "INV-2"), 5), &paid), "ACSC");
+}
+
+#[test]
+fn a_payment_has_the_memo_by_which_release_0_4_knows_its_resend() {
+    for text in [TRANSFER, &edited(UETR, "")] {
+        assert_eq!(Bank::usual().only(text).details.memo.as_bytes(), b"EUR 12.5 BBBBFRPPXXX");
+    }
+}
+
+#[test]
+fn from_version_6_another_payment_under_an_old_uetr_is_not_called_settled() {
+    let bank = &Bank { version: ProtocolVersion(6), ..Bank::usual() };
+    let first = &order(bank, TRANSFER);
+    assert_eq!(after(first, bank, &edited("INV-1", "INV-2")), "none");
+    assert_eq!(after(first, bank, &edited("TX-1", "TX-2").replace("Ann", "Anne")), "ACSC");
+    assert_eq!(after(&order(&Bank::usual(), TRANSFER), bank, TRANSFER), "ACSC");
 }
 
 #[test]
@@ -224,25 +258,25 @@ fn a_payment_to_the_same_id_in_another_clearing_system_is_no_resend() {
 #[should_panic(expected = "it passes for a resend")]
 fn known_limit_another_payment_under_the_txid_of_an_unmarked_one_is_a_duplicate() {
     let (bank, other) = (&Bank::usual(), edited(UETR, "").replace("INV-1", "INV-2"));
-    let unmarked = Order { reference: bank.only(&other).reference, ..order(bank, TRANSFER) };
+    let unmarked = order(bank, &edited(UETR, ""));
     assert_eq!(after(&unmarked, bank, &other), "AM05", "it passes for a resend");
 }
 
 #[test]
 #[should_panic(expected = "it passes for a resend")]
-fn known_limit_another_payment_under_an_old_uetr_is_a_duplicate() {
+fn known_limit_before_version_6_another_payment_under_an_old_uetr_is_not_called_settled() {
     let (bank, other) = (&Bank::usual(), edited("INV-1", "INV-2"));
-    assert_eq!(after(&order(bank, TRANSFER), bank, &other), "AM05", "it passes for a resend");
+    assert_ne!(after(&order(bank, TRANSFER), bank, &other), "ACSC", "it passes for a resend");
 }
 
 #[test]
 fn a_payment_with_no_mark_is_known_without_its_block() {
-    let (bank, text) = (&Bank::usual(), edited(UETR, ""));
-    let (mut old, again) = (order(bank, &text), bank.only(&text));
+    let (bank, text) = (&Bank { version: ProtocolVersion(6), ..Bank::usual() }, TRANSFER);
+    let (mut old, again) = (order(bank, text), bank.only(text));
     old.details.memo = Memo::new(b"EUR 12.5 BBBBFRPPXXX").unwrap();
-    let first = keyturn_iso20022::Proved { id: old.id(), ..proved(Outcome::Settled) };
+    let first = Proved { id: old.id(), ..proved(Outcome::Settled) };
     assert_eq!(code(&again.status(again.ending(account(0), first).unwrap()).unwrap()), "ACSC");
-    let late = within("<RjctTm>10:00:00</RjctTm>").replace(UETR, "");
+    let late = within("<RjctTm>10:00:00</RjctTm>");
     assert!(bank.only(&late).ending(account(0), first).is_some());
     assert!(bank.only(&text.replace("12.50", "12")).ending(account(0), first).is_none());
 }

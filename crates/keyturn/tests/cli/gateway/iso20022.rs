@@ -12,8 +12,8 @@ use serde_json::Value;
 use super::{Gateway, ok, orders, refused, send, with};
 use crate::operators::{activation, api, pass};
 use crate::paying::short_window;
-use crate::relay::{Fault, Relay};
-use crate::support::{Sandbox, quick, until, wait_blocks};
+use crate::relay::{Fault, LOG, Relay};
+use crate::support::{Sandbox, quick, until, version_4, wait_blocks};
 use crate::wallets::{balance, with_bank};
 
 const TRANSFER: &str = include_str!("../../../../iso20022/tests/iso20022/transfer.xml");
@@ -69,8 +69,8 @@ fn each_transaction_is_paid_once_or_rejected_and_the_statement_books_those_that_
     let request = gateway.request(Method::GET, "/v1/statement").header("Accept", "application/xml");
     let statement = ok(send(request));
     assert_eq!(
-        texts(&statement, &[r#"Amt Ccy="EUR""#, "CdtDbtInd", "Ustrd"]),
-        "0.00 CRDT 8.75 CRDT 10.00 CRDT 1.25 DBIT EUR 1.25 BBBBFRPPXXX"
+        texts(&statement, &[r#"Amt Ccy="EUR""#, "CdtDbtInd", "Ustrd"]).split(" #").next(),
+        Some("0.00 CRDT 8.75 CRDT 10.00 CRDT 1.25 DBIT EUR 1.25 BBBBFRPPXXX")
     );
 }
 
@@ -300,8 +300,7 @@ fn a_message_with_a_reused_reference_sends_none_of_its_transactions() {
 }
 
 #[test]
-#[should_panic(expected = "both have paid")]
-fn known_limit_a_transaction_meets_a_payment_under_its_short_bic_that_is_under_way() {
+fn a_transaction_meets_a_payment_under_its_short_bic_that_is_under_way() {
     let (sandbox, _net) = with_bank(&quick(1));
     let gateway = start(&sandbox, "BBBBFRPP", "test:1");
     sandbox.ok(
@@ -362,16 +361,24 @@ fn expiring_at(time: u64, transactions: &[(u32, &str)]) -> String {
     message(transactions).replace("<NbOfTxs>", &limit)
 }
 
+/// A copy of the gateway from [`start`], whose node takes no order while it `is_busy`.
+fn behind_a_busy_node(
+    sandbox: &Sandbox,
+    net: &Localnet,
+    is_busy: &Arc<AtomicBool>,
+) -> (Relay, Gateway) {
+    let busy = Fault::While(is_busy.clone(), Fault::Refuse(keyturn_api::ErrorCode::Busy).into());
+    let node = Relay::new(api(net, 0), "/v1/transfers", busy);
+    let options = format!("--from bank --currency EUR --directory agents.csv --node {}", node.url);
+    (node, Gateway::start(sandbox, &options))
+}
+
 /// The status of a transaction that has `time_ms` left, and whose order no node takes during `wait`.
 fn status_after(time_ms: u64, wait: impl FnOnce(&Localnet, &Relay, u64)) -> String {
     let (sandbox, net) = with_bank(&quick(1));
     drop(start(&sandbox, "BBBBFRPP", "test:1"));
-    let (is_busy, busy) =
-        (Arc::new(AtomicBool::new(true)), Fault::Refuse(keyturn_api::ErrorCode::Busy));
-    let slow =
-        Relay::new(api(&net, 0), "/v1/transfers", Fault::While(is_busy.clone(), busy.into()));
-    let options = format!("--from bank --currency EUR --directory agents.csv --node {}", slow.url);
-    let gateway = Gateway::start(&sandbox, &options);
+    let is_busy = Arc::new(AtomicBool::new(true));
+    let (slow, gateway) = behind_a_busy_node(&sandbox, &net, &is_busy);
     let deadline = gateway.read("/v1/account")["time"].as_u64().unwrap() + time_ms;
     std::thread::scope(|scope| {
         let caller = scope.spawn(|| statuses(&gateway, &expiring_at(deadline, &[(1, "1")])));
@@ -397,4 +404,62 @@ fn known_limit_a_transaction_whose_deadline_passes_in_a_halt_is_rejected() {
         net.resume(&[0]).unwrap();
     });
     assert_eq!(status, "RJCT TM01", "it has settled late");
+}
+
+/// A transaction whose only name is `AAAADEFF/TX-1`.
+fn by_txid() -> String {
+    message(&[(1, "1")]).replace("3f2b8c1e-7a45-4d09-9b6e-000000000001", "")
+}
+
+#[test]
+fn a_retry_in_json_at_another_copy_does_not_pay_beside_a_waiting_transaction() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let (other, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
+    let is_busy = Arc::new(AtomicBool::new(true));
+    let (slow, gateway) = behind_a_busy_node(&sandbox, &net, &is_busy);
+    let status = std::thread::scope(|scope| {
+        let caller = scope.spawn(|| statuses(&gateway, &by_txid()));
+        until("it is signed", || !slow.requests("/v1/transfers").is_empty());
+        ok(other.pay(&order("AAAADEFF/TX-1", 100)));
+        is_busy.store(false, Ordering::Relaxed);
+        caller.join().unwrap()
+    });
+    assert_eq!((status.as_str(), balance(&sandbox)), ("ACSC", 900));
+}
+
+#[test]
+fn a_claim_never_passes_for_the_outcome_of_its_transaction() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
+    assert_eq!(statuses(&gateway, &by_txid()), "ACSC");
+    assert_eq!(gateway.read("/v1/payments/AAAADEFF%2FTX-1")["outcome"], "settled");
+    let retry = order("AAAADEFF/TX-1", 100);
+    assert_eq!(refused(409, "conflict", gateway.pay(&retry))["first"]["outcome"], "settled");
+    assert_eq!(gateway.metric(r#"payments_total{result="rejected"}"#), 0);
+
+    let hiding = Relay::new(api(&net, 0), LOG, Fault::empty_log());
+    let blind = Gateway::start(&sandbox, &format!("--from bank --node {}", hiding.url));
+    refused(503, "undecided", blind.pay(&retry));
+    assert_eq!(balance(&sandbox), 900);
+}
+
+#[test]
+fn a_transaction_meets_a_dated_payment_under_its_short_bic_at_once() {
+    let sandbox = Sandbox::new();
+    let _net = sandbox.network(&quick(1));
+    sandbox.ok("account new bank --suite classical --dated");
+    let time = sandbox.ok("account open bank --from test:0 --amount 1000")["time"].take();
+    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
+    ok(gateway.pay(&with(&orders(&sandbox)("AAAADEFF/TX-1", 100), "created", time)));
+    refused(409, "reused", post(&gateway, &by_txid()));
+    assert_eq!(balance(&sandbox), 900);
+}
+
+#[test]
+fn a_transaction_meets_a_payment_under_its_short_bic_from_before_version_5() {
+    let (sandbox, net) = with_bank(&version_4(quick(1)));
+    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
+    ok(gateway.pay(&orders(&sandbox)("AAAADEFF/TX-1", 100)));
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 5"));
+    assert_eq!((statuses(&gateway, &by_txid()).as_str(), balance(&sandbox)), ("ACSC", 900));
 }
