@@ -22,3 +22,5 @@ But in two of the four runs on two or four cores a transfer waited 11 or 12 bloc
 The shipped clients send such a payment to another node by themselves.
 
 **Test.** `known_limit_a_validator_that_is_slower_than_a_quorum_serves_its_clients_in_a_flood`.
+
+The two other tests of floods had come to accept a node that saw no commit, and had cores reserved. Both were undone, and each passed seven runs on four cores of a machine with a load average of about 100.

@@ -12,7 +12,7 @@ use keyturn_crypto::{Scheme, SecretKey, Signer};
 use serde_json::json;
 use tokio::time::sleep;
 
-use crate::harness::{Net, PATIENCE, hex_of, settings, until};
+use crate::harness::{Net, PATIENCE, hex_of, settings};
 
 const VALIDATORS: usize = 4;
 const PAYMENTS: u64 = 12;
@@ -71,17 +71,6 @@ async fn flood(
     }
 }
 
-/// A busy machine can hold up a block for long. Any other cause is the flood's doing.
-async fn require_ready(net: &Net, node: usize) {
-    let ready = async || {
-        let Err(why) = net.node(node).ready().await else { return Some(()) };
-        let is_late = ["seen no commit", "out of a stall"].map(|it| why.to_string().contains(it));
-        assert!(is_late.contains(&true), "node {node}: {why}");
-        None
-    };
-    until("a block", ready).await;
-}
-
 fn other_client() -> reqwest::Client {
     let address = IpAddr::from([127, 0, 0, 2]);
     reqwest::Client::builder().no_proxy().timeout(PATIENCE).local_address(address).build().unwrap()
@@ -93,7 +82,7 @@ async fn pay_once_a_second(net: &Net) {
     let pay = async |second: u64| {
         sleep(Duration::from_secs(second)).await;
         for node in 0..VALIDATORS {
-            require_ready(net, node).await;
+            net.node(node).ready().await.unwrap_or_else(|why| panic!("node {node}: {why}"));
         }
         let payment = match second % 3 {
             0 => opening(net, 2, second.into()),
