@@ -75,7 +75,7 @@ pub async fn receipts(frames: Frames<Progress>, sent: &[Transfer]) -> Vec<Receip
 }
 
 /// The same for an answer in which some transfers may fail.
-pub async fn results(
+async fn results(
     mut frames: Frames<Progress>,
     sent: &[Transfer],
 ) -> Vec<Result<Receipt, ApiError>> {

@@ -10,7 +10,7 @@ use keyturn_chain::{AccountId, Height, Order, Reference, Transfer};
 use keyturn_crypto::{Signatures, Suite};
 use serde_json::{Value, json};
 
-use crate::harness::{BALANCE, Net, hex_of, results, settings, until, version_4};
+use crate::harness::{BALANCE, Net, hex_of, receipts, settings, until, version_4};
 
 #[tokio::test]
 async fn a_transfer_is_answered_with_a_receipt_that_the_blocks_evidence_completes() {
@@ -313,7 +313,7 @@ async fn a_stalled_node_takes_transfers_at_once_until_it_is_busy_and_then_takes_
             break;
         }
         count += request.len();
-        taken.push(results(answer.unwrap(), request));
+        taken.push(receipts(answer.unwrap(), request));
     }
     let shrunk = net.metric(0, "keyturn_admission_window").await as usize;
     assert!(count >= shrunk && shrunk >= 4 * MAX_TRANSFERS, "{count} {shrunk}");
@@ -326,35 +326,12 @@ async fn a_stalled_node_takes_transfers_at_once_until_it_is_busy_and_then_takes_
     assert_eq!(net.metric(0, "keyturn_outstanding_transfers").await as usize, count);
 
     net.localnet.resume(&[2, 3]).unwrap();
-    // Peers that are short of cores commit some blocks before they have verified all of these, and
-    // the node then hands the rest back.
-    let mut handed_back = Vec::new();
-    for (transfer, result) in transfers.iter().zip(join_all(taken).await.concat()) {
-        if let Err(error) = result {
-            assert_eq!(error.code, ErrorCode::Undecided, "{error:?}");
-            handed_back.push(transfer.clone());
-        }
-    }
-    for request in handed_back.chunks(MAX_TRANSFERS) {
-        insist(&net, request).await;
-    }
+    join_all(taken).await;
     net.reach(0, net.height(0).await + 5).await;
     assert_eq!(net.balance(0, 1).await, BALANCE + count as u64);
     assert_eq!(net.balance(0, 3).await, BALANCE);
-    insist(&net, &[turned_away]).await;
+    assert_eq!(net.submit(0, &turned_away).await.ok()["outcome"], "settled");
     assert_eq!(net.balance(0, 3).await, BALANCE + 1);
-}
-
-/// Sends the same bytes to node 0 until each transfer has its receipt.
-async fn insist(net: &Net, request: &[Transfer]) {
-    let passes = |code| matches!(code, ErrorCode::Busy | ErrorCode::Stalled | ErrorCode::Undecided);
-    let settle = async || {
-        let frames = net.node(0).submit(&Vec::from_iter(request)).await;
-        let frames = frames.inspect_err(|it| assert!(it.api_code().is_some_and(passes), "{it}"));
-        let errors = results(frames.ok()?, request).await.into_iter().filter_map(Result::err);
-        (errors.inspect(|it| assert!(passes(it.code), "{it:?}")).count() == 0).then_some(())
-    };
-    until("the receipts", settle).await;
 }
 
 #[tokio::test]

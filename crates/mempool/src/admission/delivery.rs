@@ -28,8 +28,9 @@ pub struct Delivery {
     now: Moment,
     /// The last block that held a transfer which this node had offered.
     delivered: Moment,
-    /// The last block that was full. It may have dropped any offer, whose wait so begins anew.
-    full: Moment,
+    /// The last block with which each offer's wait began anew. A full one may have dropped any, and
+    /// after a halt the peers have a backlog to verify.
+    excused: Moment,
     /// For each of the last two blocks: the earliest height at which such a transfer was offered.
     fronts: [Option<Height>; 2],
     pause_blocks: u64,
@@ -40,15 +41,20 @@ impl Delivery {
         self.pause_blocks > 0
     }
 
+    /// Whether a block that comes `now` ends a halt.
+    pub fn has_halted(&self, now: Duration, block_time: Duration) -> bool {
+        now > self.now.time + PATIENCE + 2 * block_time
+    }
+
     /// `front` is the earliest first offer of this node's transfers in the block, if it has any.
-    pub fn note_block(&mut self, now: Moment, front: Option<Height>, is_full: bool) {
+    pub fn note_block(&mut self, now: Moment, front: Option<Height>, is_excused: bool) {
         self.pause_blocks = self.pause_blocks.saturating_sub(1);
         (self.now, self.fronts) = (now, [self.fronts[1], front]);
         if front.is_some() {
             self.delivered = now;
         }
-        if is_full {
-            self.full = now;
+        if is_excused {
+            self.excused = now;
         }
     }
 
@@ -57,7 +63,7 @@ impl Delivery {
     /// their clients may have sent them to other nodes as well.
     pub fn is_stuck(&self, then: Moment) -> bool {
         let is_moving = self.fronts.iter().flatten().any(|front| *front <= then.height);
-        self.is_long_ago(then) && self.is_long_ago(self.full) && !is_moving
+        self.is_long_ago(then) && self.is_long_ago(self.excused) && !is_moving
     }
 
     /// Some transfers are stuck. If no other has got through either, the node stops taking any.

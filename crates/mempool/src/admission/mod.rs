@@ -235,17 +235,19 @@ impl Admission {
         let has_new_rules = census
             .is_some_and(|now| std::mem::replace(&mut self.statuses, now.statuses) != now.statuses);
         let front = self.waiting.commit(block, has_new_rules);
-        let mut is_full = false;
+        let mut is_excused = false;
         if let Some(census) = census {
             let window = &mut self.waiting.window;
             let (answered, carried) = (held - window.outstanding(), Places::of_block(&block.body));
             let noted = window::Block { came: now, answered, carried };
             window.note_block(noted, census.block_time, census.lanes);
-            is_full = window.block_share.adapt(&block.body, census, held, answered);
+            is_excused = window.block_share.adapt(&block.body, census, held, answered)
+                || self.delivery.has_halted(now, census.block_time);
             self.openings.observe(census);
             self.waiting.logs_since = census.logs_since;
         }
-        self.delivery.note_block(Moment { time: now, height: block.header.height }, front, is_full);
+        let moment = Moment { time: now, height: block.header.height };
+        self.delivery.note_block(moment, front, is_excused);
         if self.waiting.hand_back(|offer| self.delivery.is_stuck(offer), delivery::UNHEARD) {
             self.delivery.note_stuck();
         }

@@ -482,6 +482,19 @@ fn a_node_whose_offers_reach_no_block_hands_them_back_and_takes_none_for_a_while
 }
 
 #[test]
+fn a_halt_does_not_count_toward_handing_back() {
+    let mut entry = Entry::new();
+    entry.commit(&[]);
+    let call = entry.send(&[&pay(1, 5)]);
+    entry.admit_all();
+    entry.now += 20 * BLOCK_TIME;
+    (0..5).for_each(|_| _ = entry.commit(&[]));
+    assert_eq!((entry.results(call), entry.refusal()), (vec![], None));
+    entry.commit(&[]);
+    assert_eq!(entry.results(call), [(0, Err(ErrorCode::Undecided))]);
+}
+
+#[test]
 fn a_block_with_no_room_for_another_long_bulk_counts_as_full() {
     for (room, is_kept) in [(Order::MAX_MEMBERS - 1, true), (Order::MAX_MEMBERS, false)] {
         let mut entry = Entry::new();
