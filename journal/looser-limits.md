@@ -29,4 +29,4 @@ The cause was a lane's early cut, [which is fixed](bugs/empty-cut-ahead.md). The
 
 Ten of 33 validators send everything up to 250 ms late. In 0.2 their peers complained of them, they gave up leading and their lanes, and others carried their payments, none of which missed a block.
 Those complaints let liars keep every honest validator from leading, so they were removed ([inclusion.md](inclusion.md)), and the old story asserted that very mechanism.
-The story still allows no timeout, and no delay for the payments of the other 23. A late validator's own payments may lose one block, and no more.
+The story allows no timeout, [though that rests on its seed](bugs/stories-that-held-by-their-seed.md), and no delay for the payments of the other 23. A late validator's own payments may lose one block, and no more.

@@ -17,6 +17,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [An audit failed a true history](audit-failed-true-history.md)
 - [`audit` and `export` failed in a halt if the node had an `admin` address](audit-in-a-halt.md)
 - [An audit passed data that it had not read, and left out approvers](audit-passed-unread-data.md)
+- [A node could hand its whole backlog back just after a halt](backlog-handed-back-after-a-halt.md)
 - [A backup without `signing.mark` forked the chain](backup-without-its-mark-forks.md)
 - [Backups from before the launch began a second chain](backups-from-before-the-launch-fork.md)
 - [A backup that was written over the signing record in place forked the chain](backups-written-in-place-fork.md)
@@ -140,6 +141,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [After a kill, the results called paid rows `not_sent`](killed-run-left-not-sent.md)
 - [One peer's low height cleared the mark of a validator that is a quorum by itself](laggard-clears-a-heavy-validators-mark.md)
 - [A node that lagged refused the resend of a settled payment](lagging-node-refuses-a-resend.md)
+- [Blocks kept missing the lane of a far or badly linked validator](lane-that-blocks-miss.md)
 - [Every node could prune the last copy](last-copy-pruned.md)
 - [An equivocation was not reported if its second vote came late](late-equivocation.md)
 - [Four finds in the fixes that are still open](late-finds-in-the-fixes.md)
@@ -394,6 +396,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`keyturn status` said nothing while payments waited](status-hid-a-hold.md)
 - [`status` counted a stopped validator as voting](stopped-node-counted-as-voting.md)
 - [A restore that was stopped looked like damage](stopped-restore-looked-damaged.md)
+- [Four stories held only by their seed](stories-that-held-by-their-seed.md)
 - [A stranger could show a rejection of someone else's payment](stranger-forged-a-rejection.md)
 - [A stream of transfers ends when its node skips to a snapshot](stream-ends-at-a-snapshot.md)
 - [A node that could not vote kept the signer](stuck-node-kept-the-signer.md)

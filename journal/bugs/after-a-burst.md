@@ -58,8 +58,10 @@ If it had clients, bursts of 4 to 9 s now give 20 to 28 s, where five of six gav
 
 The first two also measured between the blocks' due times. So they saw no gap at all in a quarter of the runs, where the halt came after the last block was due. They now measure between commits.
 
-**Tests.** `a_follower_that_is_behind_by_distance_alone_passes_all_its_load`, two in `outflow.rs`, and the stories in `thin_links.rs`. Of those, these are expected to fail as well:
-`known_limit_a_thin_validator_that_a_burst_left_behind_returns_in_time_when_another_is_lost` and `known_limit_a_far_lane_on_a_thin_link_always_regains_its_rate_after_a_burst`.
+**Tests.** `a_follower_that_is_behind_by_distance_alone_passes_all_its_load`, two in `outflow.rs`, and the stories in `thin_links.rs`. Of those, `known_limit_a_thin_validator_that_a_burst_left_behind_returns_in_time_when_another_is_lost` is expected to fail as well.
+
+**Later.** The far lane regains its rate with every seed since [lanes send copies](lane-that-blocks-miss.md). Under version 5, whose bodies come without signatures, bursts of 7 to 20 s give gaps of 4 to 14 s with six seeds.
+Version 4 gives 25 to 40 s after bursts of 7 and 8 s, and stays open.
 
 ## When every link is thin
 

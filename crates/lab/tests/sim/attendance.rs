@@ -46,14 +46,14 @@ fn a_node_that_hears_nobody_says_so_within_seconds() {
 
 #[test]
 fn a_validator_that_talks_but_sends_no_votes_does_not_count_as_voting() {
-    let mut network = running(3, 4);
-    let votes = [Kind::Proposal, Kind::Prepare, Kind::Commit, Kind::Skip];
-    network.impose(Rule::lose(2..4, ALL).of_kinds(votes));
-    network.run_for(seconds(5));
-    assert_eq!(
-        seen_by(&network, 0)[1..],
-        [Attendance::Voting, Attendance::NoVotes, Attendance::NoVotes]
-    );
+    for seed in 1..=24 {
+        let mut network = running(seed, 4);
+        let votes = [Kind::Proposal, Kind::Prepare, Kind::Commit, Kind::Skip];
+        network.impose(Rule::lose(2..4, ALL).of_kinds(votes));
+        network.run_for(seconds(5));
+        let expected = [Attendance::Voting, Attendance::NoVotes, Attendance::NoVotes];
+        assert_eq!(seen_by(&network, 0)[1..], expected, "seed {seed}");
+    }
 }
 
 #[test]

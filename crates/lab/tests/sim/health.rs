@@ -37,10 +37,26 @@ fn with_ten_late_validators(seed: u64) -> Simulation {
 
 #[test]
 fn validators_whose_messages_come_late_time_no_round_out_and_delay_only_their_own_payments() {
-    (1..=6).for_each(pay_beside_late_validators);
+    for seed in 1..=6 {
+        // A late leader's proposal can reach a few nodes after their timeouts. It takes a third to end a round.
+        let timeouts = timeouts_beside_late_validators(seed);
+        assert!(3 * timeouts < VALIDATORS, "{timeouts} timeouts with seed {seed}");
+    }
 }
 
-fn pay_beside_late_validators(seed: u64) {
+#[test]
+fn validators_whose_messages_come_late_cost_no_timeout() {
+    assert_eq!(timeouts_beside_late_validators(2), 0);
+}
+
+#[test]
+#[should_panic(expected = "a node has timed out on a live leader")]
+fn known_limit_validators_whose_messages_come_late_never_cost_a_timeout() {
+    let has_none = (7..=64).all(|seed| timeouts_beside_late_validators(seed) == 0);
+    assert!(has_none, "a node has timed out on a live leader");
+}
+
+fn timeouts_beside_late_validators(seed: u64) -> usize {
     let mut network = with_ten_late_validators(seed);
     let (timeouts, mut of_the_late) = (network.counts().timeouts, Vec::new());
     for _ in 0..20 {
@@ -49,14 +65,12 @@ fn pay_beside_late_validators(seed: u64) {
         assert_eq!(pay_at_each(&mut network, 10..VALIDATORS), 0, "seed {seed}");
     }
     network.run_until(network.height() + 1);
-    // A late leader's proposal can reach a few nodes after their timeouts. It takes a third to end a round.
-    let timeouts = network.counts().timeouts - timeouts;
-    assert!(3 * (timeouts as usize) < VALIDATORS, "{timeouts} timeouts with seed {seed}");
     let is_slow = |(open, payment): &(Height, _)| {
         network.outcome_of(*payment).is_none_or(|(height, _)| height > open.next())
     };
     let slow = of_the_late.iter().filter(|it| is_slow(it)).count();
     assert_eq!(slow, 0, "of 200, these lost more than one block with seed {seed}");
+    (network.counts().timeouts - timeouts) as usize
 }
 
 /// How many of ten payments that miss a block miss the next too, if nothing that their lanes say after

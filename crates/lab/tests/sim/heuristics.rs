@@ -102,10 +102,17 @@ fn a_batch_that_trails_its_proposal_a_little_is_not_pulled() {
 
 #[test]
 fn a_lane_that_keeps_reaching_only_some_causes_few_pulls() {
-    let mut network = steady(1, 7);
+    (1..=12).for_each(pay_at_a_lane_that_reaches_only_some);
+}
+
+fn pay_at_a_lane_that_reaches_only_some(seed: u64) {
+    let mut network = steady(seed, 7);
     network.impose(Rule::lose(0, 3..7).of_kinds([Kind::Batch]));
-    let sent = tap(&mut network);
-    pay_each_block(&mut network, 0, 1, 30);
+    let (sent, mut turns) = (tap(&mut network), 0);
+    for _ in 0..30 {
+        turns += usize::from(network.leader(Round(0)) == 0);
+        pay_each_block(&mut network, 0, 1, 1);
+    }
     let named = |sent: &Message| match sent {
         Message::Consensus(Consensus::Want(keyturn_protocol::Want::Batches(hashes))) => {
             hashes.len()
@@ -113,9 +120,12 @@ fn a_lane_that_keeps_reaching_only_some_causes_few_pulls() {
         _ => 0,
     };
     let by_hash: usize = sent.borrow().iter().map(named).sum();
-    assert!(by_hash < 25, "{by_hash} were pulled by their hashes");
-    // Four nodes would pull 120 if every leader named that lane's batch.
-    assert!(network.counts().pulled_batches < 60, "{:?}", network.counts());
+    // Four nodes pull a batch in each turn of that lane, and once for each of its two hearers. They would
+    // pull 120 if every leader named it.
+    let most = 4 * (turns + 3);
+    assert!(by_hash < most, "{by_hash} were pulled by their hashes with seed {seed}");
+    let pulled = network.counts().pulled_batches as usize;
+    assert!(4 * pulled < 9 * most, "{pulled} were pulled with seed {seed}");
 }
 
 #[test]
@@ -251,10 +261,21 @@ fn votes_and_small_batches_are_verified_in_groups_and_spare_votes_not_at_all() {
     assert!(cpu[&Thread::Checks] < 6.5 && cpu[&Thread::Executor] < 9.2, "{prediction}");
 }
 
+fn pay_beside_thin_links(seed: u64) {
+    let mut thin = scenario(Name::ThinLinks, 10, 24);
+    (thin.rate, thin.seed) = (500, seed);
+    let prediction = thin.predict(1);
+    assert_eq!(prediction.unanswered, 0, "{prediction}");
+    assert!(prediction.wait.p99 < 890.0, "too many missed their block: {prediction}");
+}
+
 #[test]
 fn validators_on_thin_links_add_little_to_the_wait() {
-    let mut thin = scenario(Name::ThinLinks, 10, 24);
-    thin.rate = 500;
-    let prediction = thin.predict(1);
-    assert!(prediction.unanswered == 0 && prediction.wait.p99 < 890.0, "{prediction}");
+    pay_beside_thin_links(1);
+}
+
+#[test]
+#[should_panic(expected = "too many missed their block")]
+fn known_limit_validators_on_thin_links_always_add_little_to_the_wait() {
+    (2..=16).for_each(pay_beside_thin_links);
 }

@@ -1,12 +1,14 @@
 //! How transfers get into blocks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use keyturn_chain::{Height, Round};
-use keyturn_lab::sim::{Group, Kind, Rule, Seed, Setup, Simulation, Tactic};
+use keyturn_crypto::{ProtocolVersion, Scheme};
+use keyturn_lab::sim::{Effect, Group, Kind, Rule, Seed, Setup, Simulation, Tactic};
 use keyturn_protocol::{Consensus, Message};
 
-use crate::{ALL, passing, running, seconds, steady, tap};
+use crate::{ALL, passing, running, running_with, seconds, steady, tap};
 
 #[test]
 fn a_lane_sends_its_batch_to_everyone_so_that_nobody_pulls_from_the_leader() {
@@ -192,4 +194,42 @@ fn loaded_batch_height(message: &Message) -> Option<Height> {
 
 fn is_forward(message: &Message) -> bool {
     matches!(message, Message::Consensus(Consensus::Forward(_)))
+}
+
+/// How many blocks each of 30 payments at `entry` waits, if each is sent once and follows the last.
+fn waits_at(network: &mut Simulation, entry: usize) -> Vec<u64> {
+    let wait = |_| {
+        let (payment, sent) = (network.pay_once_at(entry), network.height());
+        network.wait_for(|it| it.outcome_of(payment).is_some() || it.height() > sent + 25);
+        network.height().since(sent)
+    };
+    (0..30).map(wait).collect()
+}
+
+#[test]
+fn a_lane_that_lacks_links_to_most_of_its_column_gets_its_payments_in() {
+    let (latency, version) = (Duration::from_millis(2), ProtocolVersion::V5);
+    let setup = Setup { latency, version, outliers: false, epoch_blocks: 1000, ..Setup::new(33) };
+    let mut network = running_with(1, setup);
+    let most_of_its_column = Group::from_iter((1..=7).map(|place| 3 * place));
+    network.impose(Rule::new(0, most_of_its_column, Effect::Sever).both_ways());
+    let waits = waits_at(&mut network, 0);
+    assert!(waits.iter().all(|blocks| *blocks <= 8), "{waits:?}");
+}
+
+#[test]
+fn a_lane_that_is_over_a_block_time_away_gets_its_payments_in() {
+    let mut network = steady(1, 4);
+    network.impose(Rule::new(3, ALL, Effect::Lag(Duration::from_millis(750))).both_ways());
+    let waits = waits_at(&mut network, 3);
+    assert!(waits.iter().all(|blocks| *blocks <= 8), "{waits:?}");
+}
+
+#[test]
+fn a_lane_whose_batches_reach_nobody_gets_its_control_messages_in() {
+    let mut network = steady(1, 4);
+    network.impose(Rule::lose(3, ALL).of_kinds([Kind::Batch]));
+    network.register_keys(3, Scheme::ED25519);
+    network.run_until(Height(40));
+    assert!(network.committee_at(Height(40)).number > 0, "its registration misses every block");
 }

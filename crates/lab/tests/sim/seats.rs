@@ -508,8 +508,7 @@ fn known_limit_keys_that_are_lost_with_the_last_block_before_a_switch_do_not_hal
 }
 
 #[test]
-#[should_panic(expected = "its registration misses every block")]
-fn known_limit_a_validator_that_is_over_a_block_time_away_gets_its_keys_registered() {
+fn a_validator_that_is_over_a_block_time_away_gets_its_keys_registered() {
     let mut network = seated(1);
     network.impose(Rule::new(3, ALL, Effect::Lag(Duration::from_millis(750))).both_ways());
     network.register_keys(3, Scheme::ED25519);

@@ -78,9 +78,9 @@ fn known_limit_a_thin_validator_that_a_burst_left_behind_returns_in_time_when_an
 
 #[test]
 fn from_version_5_a_thin_validator_that_a_burst_left_behind_returns_in_time() {
-    for seed in SEEDS {
-        let gap = gap_after_a_burst(ProtocolVersion::V5, seed, 8);
-        assert!(gap < 30.0, "no block for {gap} s");
+    for burst_s in [7, 8, 15, 20] {
+        let gaps = SEEDS.map(|seed| gap_after_a_burst(ProtocolVersion::V5, seed, burst_s));
+        assert!(gaps.iter().all(|gap| *gap < 30.0), "no block for {gaps:?} s");
     }
 }
 
@@ -103,6 +103,15 @@ fn the_mean_wait_for_a_thin_validator_after_a_burst_is_near_what_its_link_needs(
     }
 }
 
+#[test]
+fn the_wait_for_a_thin_validator_after_a_long_burst_is_under_twice_what_its_link_needs() {
+    for burst_s in [15, 20] {
+        let gap = gap_after_a_burst(ProtocolVersion::V4, 1, burst_s);
+        let least = least_gap_after_a_burst(burst_s);
+        assert!(gap < 2.0 * least, "no block for {gap} s, where the link needs {least} s");
+    }
+}
+
 /// The transfers a second that settle from 15 s on, if one lane takes 160 a second for 3 s, and then 40.
 fn rate_after_a_burst(seed: u64, trouble: Trouble) -> f64 {
     let mut run = burst(seed, 160, 1, &[(0, trouble)]);
@@ -118,18 +127,11 @@ const FAR: Trouble =
 #[test]
 fn a_lane_on_a_thin_uplink_regains_its_rate_after_a_burst() {
     let rates = SEEDS.map(|seed| rate_after_a_burst(seed, Trouble::ThinUplink { mbit_s: 6 }));
-    assert!(mean(&rates) >= 38.0, "of 40 a second, {rates:?} settled");
+    assert!(rates.iter().all(|rate| *rate >= 38.0), "of 40 a second, {rates:?} settled");
 }
 
 #[test]
-fn a_far_lane_on_a_thin_link_can_regain_its_rate_after_a_burst() {
-    let regained = (1..=12).filter(|&seed| rate_after_a_burst(seed, FAR) >= 38.0);
-    assert_eq!(regained.take(4).count(), 4, "so few of twelve runs regained it");
-}
-
-#[test]
-#[should_panic(expected = "of 40 a second")]
-fn known_limit_a_far_lane_on_a_thin_link_always_regains_its_rate_after_a_burst() {
+fn a_far_lane_on_a_thin_link_always_regains_its_rate_after_a_burst() {
     for seed in 1..=64 {
         let rate = rate_after_a_burst(seed, FAR);
         assert!(rate >= 38.0, "of 40 a second, {rate} settled");

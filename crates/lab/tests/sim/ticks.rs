@@ -1,5 +1,6 @@
 //! When lanes pass and send, and how long their batches are waited for.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keyturn_chain::Round;
@@ -89,7 +90,7 @@ fn nothing_is_pulled_while_the_batches_of_a_block_keep_coming() {
 }
 
 /// Has machine 0 miss the batches of `lanes` for three blocks. Returns whether it then distrusts one
-/// of them, which shows in that it tells leaders what it holds.
+/// of them, which shows in that it tells most leaders what it holds. One old batch has that told to few.
 fn distrusts_after_pulling(network: &mut Simulation, lanes: &[usize]) -> bool {
     let lose = |&lane: &usize| {
         let is_own = move |it: &Message| matches!(it, Message::Consensus(Consensus::Batch(it)) if it.lane().0 as usize == lane);
@@ -101,24 +102,35 @@ fn distrusts_after_pulling(network: &mut Simulation, lanes: &[usize]) -> bool {
     // After a dear block, batches come before the cut.
     let (sent, busy) = (tap(network), lanes.repeat(12 / lanes.len()));
     (0..6).for_each(|_| _ = pay_for_a_block(network, &busy));
-    sent.take().iter().any(|it| matches!(it, Message::Consensus(Consensus::Holding { .. })))
+    let told = sent.take().into_iter().filter_map(|it| match it {
+        Message::Consensus(Consensus::Holding { height, .. }) => Some(height),
+        _ => None,
+    });
+    BTreeSet::from_iter(told).len() > 3
 }
 
 #[test]
 fn a_node_that_had_to_pull_from_many_lanes_at_once_blames_none() {
-    for (lanes, is_blamed) in [(&[1][..], true), (&[1, 2, 3, 4, 5, 6][..], false)] {
-        let mut network = in_one_room(1, 7);
-        assert_eq!(distrusts_after_pulling(&mut network, lanes), is_blamed, "{lanes:?}");
+    for seed in 1..=12 {
+        for (lanes, is_blamed) in [(&[1][..], true), (&[1, 2, 3, 4, 5, 6][..], false)] {
+            let mut network = in_one_room(seed, 7);
+            // A node that has just started blames nobody.
+            network.run_until(network.height() + 10);
+            let distrusts = distrusts_after_pulling(&mut network, lanes);
+            assert_eq!(distrusts, is_blamed, "{lanes:?} with seed {seed}");
+        }
     }
 }
 
 #[test]
 fn a_lane_is_not_blamed_for_the_batches_that_a_new_link_has_missed() {
-    let mut network = in_one_room(1, 7);
-    network.kill(0);
-    network.start(0);
-    network.run_for(30 * STEP);
-    assert!(!distrusts_after_pulling(&mut network, &[1]));
+    for seed in 1..=12 {
+        let mut network = in_one_room(seed, 7);
+        network.kill(0);
+        network.start(0);
+        network.run_for(30 * STEP);
+        assert!(!distrusts_after_pulling(&mut network, &[1]), "seed {seed}");
+    }
 }
 
 #[test]

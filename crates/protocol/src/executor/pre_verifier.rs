@@ -214,7 +214,12 @@ impl PreVerifier {
     ) -> Vec<Arc<Batch>> {
         let leader = state.leaders().of(round);
         let held = candidates.iter().filter_map(|batch| self.held.get(&batch.hash()));
-        let verified = held.filter(|held| held.is_finished(state));
+        // If peers have carried the leader's own batch, voters may lack it, and would pull it for nothing.
+        let is_spent = |held: &Inspection| {
+            let batch = held.batch();
+            batch.lane() == leader && batch.controls.is_empty() && held.verdicts.useful().is_zero()
+        };
+        let verified = held.filter(|held| held.is_finished(state) && !is_spent(held));
         let mut verified = FairQueue::default().order(verified.map(|held| {
             let (lane, part) = (held.batch().lane(), held.waste().div_duration_f64(BLOCK_WASTE));
             (lane, in_shares(state, lane, part), held)

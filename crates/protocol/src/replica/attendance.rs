@@ -115,7 +115,7 @@ impl RollCall {
         }
     }
 
-    /// In a stall, live peers may have nothing to say for seconds.
+    /// In a stall, live peers may have nothing to say for seconds. Nor do batches say how far their lane is.
     fn ping_the_quiet(&self, cx: &mut Context) {
         let quiet_for = cx.pacemaker.block + PING_AFTER;
         if cx.fx.now < cx.peers.opened + quiet_for {
@@ -123,7 +123,10 @@ impl RollCall {
         }
         for (id, _) in cx.peers.validators() {
             let last = self.seen.get(&id).map(|seen| seen.message.max(seen.voted_at));
-            if last.is_none_or(|last| cx.fx.now >= last + quiet_for) {
+            let seems_behind = matches!(self.members.get(&id), Some(Attendance::Behind(_)));
+            if last.is_none_or(|last| cx.fx.now >= last + quiet_for)
+                || (self.stalled && seems_behind)
+            {
                 cx.fx.send(to(id), Consensus::ping());
             }
         }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{Height, Round, ValidatorId};
+use keyturn_chain::{Height, Round, Transfer, ValidatorId};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Bundle};
 use keyturn_mempool::short;
@@ -17,8 +17,8 @@ use keyturn_mempool::{Passes, size};
 use super::Context;
 use super::rounds::Rounds;
 use super::tuning::{
-    FOLLOWER_PORTION_BYTES, HEAVY_TICKS, PASS_RETRY, PORTIONS_A_BATCH, PUT_OFF, overdue_after,
-    quick_batch,
+    DETOUR_BLOCKS, FOLLOWER_PORTION_BYTES, HEAVY_TICKS, PASS_RETRY, PORTIONS_A_BATCH, PUT_OFF,
+    overdue_after, quick_batch,
 };
 use crate::Consensus;
 use crate::broadcast::Phase;
@@ -49,6 +49,8 @@ pub struct Ticks {
     is_overtaken: bool,
     /// For a lane with no tick before its cut: the last height at which it has told early what it holds.
     told: Height,
+    /// For how many more blocks a peer gets a copy of what this lane sends, since blocks have missed it.
+    detour_blocks: u64,
 }
 
 impl super::Replica {
@@ -65,7 +67,12 @@ impl Ticks {
         self.cut = self.cut.max(open.back(1));
         self.urgent.retain(|hash| cx.batch_store.get(hash).is_some());
         (self.vouched, self.vouched_ahead) = Default::default();
+        self.find_peers(open, cx);
+        self.detour_blocks = self.detour_blocks.saturating_sub(1);
         if let Some(lane) = cx.lane() {
+            if expired.iter().any(|batch| batch.lane() == lane) {
+                self.detour_blocks = DETOUR_BLOCKS;
+            }
             self.renew_controls(lane, expired, cx);
             if cx.outflow.is_narrowed() {
                 cx.own_lane.shed_passed(quick_batch(cx.columns));
@@ -74,7 +81,6 @@ impl Ticks {
             let transfers = self.passes.take_back(open, &cx.batch_store);
             self.offer_again(Bundle { controls: Vec::new(), transfers }, cx);
         }
-        self.find_peers(open, cx);
     }
 
     /// Control messages that no block has named go again at once, so that every leader has them. A
@@ -244,7 +250,33 @@ impl Ticks {
         for to in cx.hearers_but(Phase::cut(self.cut), is_spared) {
             cx.fx.send(to, Consensus::Batch(batch.clone()));
         }
+        if self.detour_blocks > 0 {
+            self.take_detour(&batch, cx);
+        }
         batch.hash()
+    }
+
+    /// Has a peer's lane carry `batch` too, since those of a far, slow or badly linked validator miss
+    /// block after block (journal/bugs/lane-that-blocks-miss.md). If the cause may be an overload, that
+    /// is only its first transfer.
+    fn take_detour(&mut self, batch: &Batch, cx: &mut Context) {
+        if batch.transfers.is_empty() && batch.controls.is_empty() {
+            return;
+        }
+        let Some((peer, _)) = self.passes.next_peer(usize::MAX, true, |id| !cx.is_swamped(id))
+        else {
+            return;
+        };
+        let most = if cx.is_backlogged() { 0 } else { quick_batch(cx.columns) };
+        let (room, mut bytes) = (cx.outflow.room_to_pass(peer, most), 0);
+        let fits = |transfer: &&Transfer| {
+            let had_room = bytes <= room;
+            bytes += size(transfer);
+            had_room
+        };
+        let transfers = batch.transfers.iter().take_while(fits).cloned().collect();
+        let bundle = Bundle { controls: batch.controls.clone(), transfers };
+        cx.fx.send(to(peer), Consensus::Forward(bundle));
     }
 
     /// A relay could invent a batch, so the lane tells the coming leaders which are its own. It could

@@ -341,6 +341,8 @@ pub const FOLLOWER_PORTION_BYTES: usize = 256 << 10;
 pub const PASS_RETRY: Duration = ms(10);
 /// A node passes this part of what it keeps to one peer at a time.
 pub const PORTIONS_A_BATCH: usize = 3;
+/// After one of its batches has expired, a lane has peers carry copies for as long as it may be distrusted.
+pub const DETOUR_BLOCKS: u64 = WITHHOLDING_BLOCKS;
 
 // Health
 
