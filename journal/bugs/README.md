@@ -49,6 +49,14 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A damaged frame head in `sealed/` cost the later epochs](damaged-head-hid-later-epochs.md)
 - [A disk fault under accounts' lattice keys left a node with no remedy that works](damaged-key-stops-a-node.md)
 - [A dated account's retry with another time paid twice](dated-retry-paid-twice.md)
+- [A pruned incoming payment stops a dated wallet](incoming-payment-stops-a-dated-wallet.md)
+- [Results from a longer test network stopped `pay`](old-results-named-a-future-height.md)
+- [Python paid a drawn reference twice from a dated account](python-paid-a-drawn-reference-twice.md)
+- [Python's index skipped payments that the node still had](python-skipped-kept-payments.md)
+- [The option for pruned references covered later holes too](allowed-hole-covered-later-payments.md)
+- [An atomic list with a redated member was called pruned](redated-list-was-called-pruned.md)
+- [A paid reference was called too old](paid-reference-was-called-too-old.md)
+- [A signed order was sent though its reference had paid with another time](signed-order-skipped-the-dated-check.md)
 - [A row of dead leaders halts a live quorum](dead-leaders.md)
 - [A report into a dead pipe removed the note of a transfer](dead-reader-forgot-a-transfer.md)
 - [Lines that a dead reader had taken were never sent again](dead-reader-lost-payments.md)

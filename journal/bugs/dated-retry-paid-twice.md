@@ -28,6 +28,6 @@ A hole now stops the payment. The rises of the account's floor show which height
 `--allow-pruned-references` accepts a hole, and only if each named node itself says `pruned`.
 
 **Its cost.** A program can no longer use one dated reference for many payments. A machine's first dated payment reads the whole statement, and each later run makes up to four more reads. We have not measured that.
-A machine that is away for longer than its nodes keep blocks may need an archive or the option. Rust's `Client::submit` and `Client::pay_signed` send what they are given, with no such check.
+A machine that is away for longer than its nodes keep blocks may need an archive or the option.
 
 **Tests.** All of `wallets/redated.rs`, `a_dated_retry_with_another_time_or_route_never_pays_at_any_copy`, `a_copy_that_is_stopped_keeps_its_last_dated_references`, and Python's `test_a_late_retry_with_another_time_is_no_second_payment`.

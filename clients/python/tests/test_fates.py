@@ -376,6 +376,50 @@ def test_a_late_retry_with_another_time_is_no_second_payment(
             assert pay(other, reference).settled
 
 
+def test_a_paid_reference_is_neither_too_old_nor_paid_again_because_it_was_drawn(
+    client, dated, shop
+):
+    drawn, created = client.new_reference(dated), datetime.now(UTC)
+    client.pay(dated, shop, 5, "A", created=created)
+    last = client.pay(dated, shop, 5, drawn, created=created)
+    wait_for(client, last.height + WINDOW + 2)
+    for reference, other in [("A", created - timedelta(seconds=1)), (drawn, datetime.now(UTC))]:
+        with pytest.raises(NodeError, match=r"^reused"):
+            client.pay(dated, shop, 5, reference, created=other)
+
+
+def test_the_index_has_the_first_kept_block_and_skips_only_what_was_pruned_at_first(
+    network, client, dated, shop
+):
+    def pay(through, reference):
+        return through.pay(dated, shop, 5, reference, created=datetime.now(UTC))
+
+    def prune(_, request):
+        # With no hash, a page needs the blocks of the two entries before it.
+        needs_more = "statement" in request.url.path and "hash_before" not in request.url.params
+        lowest = max(kept, first.height + 1) if needs_more else kept
+        if int(request.url.params.get("from", lowest)) >= lowest:
+            return None
+        if not request.url.path.endswith("/sent"):
+            return refusal("pruned")
+        request.url = request.url.copy_set_param("from", min(kept, int(request.url.params["to"])))
+        return None
+
+    kept = client.account(dated.account).height + 1
+    first = pay(client, "A")
+    wait_for(client, first.height + WINDOW + 2)
+    for allows in (False, True):
+        options = {"remember": False, "patience_s": 60, "allow_pruned_references": allows}
+        nodes = [f"{network.urls[0]}/node"]
+        with Client(network.genesis, nodes, transport=Front(prune), **options) as other:
+            with pytest.raises(NodeError, match=r"^reused"):
+                pay(other, "A")
+            if allows:
+                kept = pay(client, "B").height + 1
+                with pytest.raises(NodeError, match=r"^pruned"):
+                    pay(other, "C")
+
+
 def test_a_repeat_that_only_a_pruned_block_could_judge_is_not_sent_without_end(
     network, client, bank, shop
 ):

@@ -53,9 +53,9 @@ pub enum Error {
     )]
     Redated { reference: Reference, created: Option<Dating> },
     #[error(
-        "the nodes have pruned this dated account's payments up to height {through}, so a retry with \
-         another `created` could pay twice, and nothing is sent. Name a node that keeps all bodies or \
-         has an archive, or give --allow-pruned-references once"
+        "the nodes have pruned blocks up to height {through} that may hold unread payments of this \
+         dated account, so a retry with another `created` could pay twice, and nothing is sent. Name a \
+         node that keeps all bodies or has an archive, or start with --allow-pruned-references"
     )]
     Unindexed { through: Height },
     #[error(

@@ -64,7 +64,10 @@ impl Run {
         let Recalled { begun, mut unnamed } = recall(file, light.network(), self);
         self.payroll.begun = begun;
         if !unnamed.is_empty() {
-            unnamed.split_off(&light.tip().await?.height.next());
+            // Rows above this are of another network.
+            let tip = light.tip().await?.height;
+            unnamed.split_off(&tip.next());
+            self.payroll.begun = begun.filter(|&begun| begun <= tip);
             self.learn_times(light, unnamed, notify).await;
         }
         Ok(())

@@ -88,3 +88,10 @@ def read(reader: Reader, account: bytes, sent: Sent, first: int) -> Listed:
         require(bool(page.orders) and first == page.through < sent.height, "a page ends too early")
         first += 1
         reader.node.note_claim(len(page.orders) * _ORDER_S)
+
+
+def said_first_order(reader: Reader, account: bytes, first: int, last: int) -> int:
+    """The first of those heights at which the node's disk has an order of the account. Unproved."""
+    path = f"/v1/accounts/{account.hex()}/sent?from={first}&to={last}"
+    orders = reader.node.get_encoded(path, _Page).orders
+    return min([last + 1, *(it.height for it in orders if it.height >= first)])

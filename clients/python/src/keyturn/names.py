@@ -14,14 +14,15 @@ from threading import Lock
 from typing import TypeVar
 
 from . import forks
-from .accounts import Entry
 from .clearing import Hold
+from .details import Details
 from .errors import NodeError, Reused, unless_refused
 from .intents import Intent
+from .lacking import said_first_order
 from .queries import Queries
 from .reader import Account, Reader
 from .references import OF_TERMS
-from .transfers import Pay
+from .transfers import Outcome, Pay, Unpaid
 
 T = TypeVar("T")
 
@@ -42,6 +43,8 @@ class UsedNames:
 
     def __init__(self, file: Path | None, allows_pruned: bool) -> None:
         self._file, self._allows_pruned = file, allows_pruned
+        self._built = set[bytes]()
+        """The accounts that it has read to the end. Nobody has accepted a later hole in those."""
         forks.register(self)
 
     def renew(self) -> None:
@@ -54,13 +57,15 @@ class UsedNames:
             return
 
         def require(db: sqlite3.Connection) -> bool:
+            if is_whole := _mark(db, account)[0] >= account.height:
+                self._built.add(account.id)
             for intent in checked:
                 query = "SELECT created, has_paid FROM orders WHERE account = ? AND reference = ?"
                 uses = dict(db.execute(query, (account.id, intent.reference)))
                 paid = [created for created, has_paid in uses.items() if has_paid]
                 if paid and _key(intent.details.created_ms) not in uses:
                     raise _reused(intent, paid[0])
-            return _mark(db, account)[0] >= account.height
+            return is_whole
 
         while not self._use(require):
             self.catch_up(queries, account)
@@ -76,47 +81,50 @@ class UsedNames:
             except NodeError as error:
                 if error.code != "pruned":
                     raise
-                last = self._last_to_skip(queries, account, first)
-                known = account.entries_hash if last == account.height else None
-                self._add(account, mark, (), (last, known))
+                self._go_past_pruned(queries, account, mark)
             else:
-                self._add(account, mark, page.entries, (page.through, page.closing_hash))
+                orders = (it for it in page.entries if it.role.is_senders)
+                uses = [(it.reference, it.details, it.outcome) for it in orders]
+                self._add(account, mark, uses, (page.through, page.closing_hash))
 
-    def _last_to_skip(self, queries: Queries, account: Account, first: int) -> int:
-        """Every node must say that it lacks a page, since the hole would outlast its silence."""
-
-        def is_kept(height: int) -> bool:
-            def has_page(reader: Reader) -> bool:
-                with unless_refused("pruned"):
-                    return bool(reader.statement_page(account.id, height, account.height, 1, None))
-                return False
-
-            answers = queries.ask_each(has_page, queries.deadline())
-            return any(answers.values()) or len(answers) < queries.nodes.count
-
-        last = first - 1 + bisect_left(range(first, account.height + 1), True, key=is_kept)
-        if last < first or _may_have_ordered(queries, account, first, last):
-            if last < first or not self._allows_pruned:
+    def _go_past_pruned(
+        self, queries: Queries, account: Account, mark: tuple[int, bytes | None]
+    ) -> None:
+        """A page needs the hash before it, so this takes the first kept block with an order whole."""
+        first = mark[0] + 1
+        start, all_agree = _first_to_read(queries, account, first)
+        if start > first and _may_have_ordered(queries, account, first, start - 1):
+            if not (self._allows_pruned and all_agree) or account.id in self._built:
                 raise NodeError(
                     "pruned",
-                    "the nodes have pruned some of this dated account's payments, so a retry with "
-                    "another `created` could pay twice. Name a node that has them, or give "
-                    "`allow_pruned_references` once while all nodes answer",
+                    "the nodes have pruned blocks that may hold unread payments of this dated "
+                    "account, so a retry with another `created` could pay twice. Name a node that "
+                    "has them, or make a client with `allow_pruned_references` while all nodes answer",
                 )
-            _log.warning("the index lacks the references up to height %s, which are pruned", last)
-        return last
+            _log.warning("the index lacks the pruned references below height %s", start)
+        if start > account.height:
+            self._add(account, mark, (), (account.height, account.entries_hash))
+            return
+        body = queries.ask(lambda reader: reader.body(start))
+        orders = ((it.transfer.order, it.outcome) for it in body.transfers)
+        uses = [
+            (order.reference, order.details, outcome)
+            for order, outcome in orders
+            if order.sender == account.id and outcome.hold is not Unpaid.EXPIRED
+        ]
+        hashes = (it.entries_hash for it in body.postings if it.account == account.id)
+        self._add(account, mark, uses, (start, next(hashes, None)))
 
     def _add(
         self,
         account: Account,
         before: tuple[int, bytes | None],
-        entries: Iterable[Entry],
+        uses: Iterable[tuple[bytes, Details, Outcome]],
         after: tuple[int, bytes | None],
     ) -> None:
         rows = [
-            (account.id, it.reference, _key(it.details.created_ms), it.outcome.reason is None)
-            for it in entries
-            if it.role.is_senders
+            (account.id, reference, _key(details.created_ms), outcome.reason is None)
+            for reference, details, outcome in uses
         ]
 
         def add(db: sqlite3.Connection) -> None:
@@ -150,6 +158,37 @@ def _mark(db: sqlite3.Connection, account: Account) -> tuple[int, bytes | None]:
     """The last height that is indexed, and the account's running hash there if that is known."""
     found = db.execute("SELECT through, hash FROM marks WHERE account = ?", (account.id,))
     return found.fetchone() or (0, None)
+
+
+def _first_to_read(queries: Queries, account: Account, first: int) -> tuple[int, bool]:
+    """By the nodes' word, the first height from `first` on that has an order or begins a page.
+
+    It also says whether every node has answered, since a hole would outlast its silence.
+    """
+    heard = set[int]()
+
+    def ask_each(question: Callable[[Reader], T]) -> list[T]:
+        answers = queries.ask_each(question, queries.deadline())
+        heard.add(len(answers))
+        return [*answers.values()]
+
+    def is_kept(height: int) -> bool:
+        def has_page(reader: Reader) -> bool:
+            with unless_refused("pruned"):
+                return bool(reader.statement_page(account.id, height, account.height, 1, None))
+            return False
+
+        return any(ask_each(has_page))
+
+    def first_order(reader: Reader) -> int:
+        with unless_refused("pruned"):
+            return said_first_order(reader, account.id, first, account.height)
+        return account.height + 1
+
+    start = min(ask_each(first_order), default=account.height + 1)
+    # An archive serves pages, and lists no orders.
+    start = first + bisect_left(range(first, start), True, key=is_kept)
+    return start, heard == {queries.nodes.count}
 
 
 def _key(created_ms: int | None) -> int:

@@ -10,8 +10,10 @@ from typing import Self, TypeVar
 from .accounts import AccountProof, Statement, StatementPage
 from .assets import Asset, AssetsProof
 from .blocks import Evidence, Header
+from .bodies import Body
 from .caching import cached_property
 from .clearing import Suspension
+from .encoding import decode_frames
 from .errors import KeyturnError, NodeError, require
 from .holds import HoldProof, OpenHold
 from .node import Node, encoded_field, field
@@ -243,6 +245,13 @@ class Reader:
         statement = page.check(account, first, last, known)
         self.trust.prove(self.node, page.header)
         return statement
+
+    def body(self, height: int) -> Body:
+        path = f"/v1/archive/bodies?from={height}&to={height}"
+        bodies = decode_frames(Body, self.node.get_bytes(path))
+        require(len(bodies) == 1, "the answer has not just the body that was asked for")
+        bodies[0].contents().check(self.header(height))
+        return bodies[0]
 
     def receipt(self, transfer_id: bytes) -> VerifiedReceipt:
         answer = self.node.get(f"/v1/transfers/{transfer_id.hex()}")

@@ -3,7 +3,7 @@
 Before protocol version 5 those are all of the sender's. From then on they are those before it.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
@@ -27,7 +27,7 @@ from .names import UsedNames
 from .past import OPENING, Mark, Use, Uses, orders_since
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
-from .results import Conflict, Result
+from .results import Conflict, Result, TooOld
 from .runs import Run
 from .transfers import Cancel, last_valid_of
 from .wallet import Wallet
@@ -57,14 +57,16 @@ class Search:
         )
         self._names = names
         self._owner = wallet.account if wallet else None
-        self._is_whole = new is None
+        self._is_whole, self._drawn_after = new is None, new.drawn_after if new else None
         self._uses, self._mark = Uses(), Mark.after(new.drawn_after) if new else OPENING
 
     def sort(self, account: Account, intents: Sequence[Intent]) -> Sorted:
         self._require_fit(account, intents)
         if account.dated:
             results = under_the_floor(self._queries, account, intents)
-            results |= self._refuse_redated(account, _without(intents, results))
+            # "Too old" advises a new payment, so the reference must have paid under no other time.
+            ended = {name: it for name, it in results.items() if not isinstance(it, TooOld)}
+            results |= self._refuse_redated(account, _without(intents, ended))
         else:
             uses = self._unlogged(account)
             spelled = with_columns(self._queries.trust.genesis, uses, intents)
@@ -163,8 +165,13 @@ class Search:
 
     def _refuse_redated(self, account: Account, intents: Sequence[Intent]) -> dict[bytes, Result]:
         """Where that check cannot run, it gives the results of a list that has had them all."""
+        if (drawn := self._drawn_after) is not None:
+            # The chain still refuses a reference that was drawn so lately.
+            is_new = account.height < drawn.height + self._queries.trust.genesis.window_blocks // 4
+            if is_new or account.entries_hash == drawn.entries_hash:
+                return {}
         try:
-            self._names.require_unused(self._queries, account, intents if self._is_whole else [])
+            self._names.require_unused(self._queries, account, intents)
         except NodeError as error:
             if error.code != "pruned":
                 raise
@@ -255,5 +262,5 @@ def require_awake(signed: Path | None, account: Account, intents: Sequence[Inten
             raise NodeError("undecided", f"{problem} later. {remedy}")
 
 
-def _without(intents: Sequence[Intent], results: dict[bytes, Result]) -> list[Intent]:
+def _without(intents: Sequence[Intent], results: Mapping[bytes, Result]) -> list[Intent]:
     return [intent for intent in intents if intent.reference not in results]

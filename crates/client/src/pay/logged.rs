@@ -182,17 +182,14 @@ impl Tally<'_> {
         let findings = Box::pin(inquiry.run(proof)).await?;
         self.judge_all(findings.found, on_result).await?;
         self.unlogged.extend(findings.absent);
-        for place in places {
-            if self.is_open(place) && self.is_below_floor(place) {
-                let cause = match (self.is_too_old(place), &findings.gap) {
-                    (true, _) => Error::TooOld,
-                    (false, Some(gap)) => gap.clone(),
-                    (false, None) => continue,
-                };
-                self.note(place, Paid::Refused(cause), on_result);
-            }
+        let old = places.into_iter().filter(|&it| self.is_open(it) && self.is_below_floor(it));
+        let (too_old, unproved): (Vec<_>, Vec<_>) = old.partition(|&it| self.is_too_old(it));
+        if let Some(gap) = findings.gap {
+            unproved
+                .into_iter()
+                .for_each(|it| self.note(it, Paid::Refused(gap.clone()), on_result));
         }
-        Ok(())
+        Box::pin(self.end_too_old(too_old, on_result)).await
     }
 
     /// The proof must reach the state whose floor it is, or the payment could lie between the two.

@@ -25,49 +25,94 @@ impl Payment {
     }
 }
 
+/// Whether the index may miss the last payments. The chain refuses their references to what is sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lag {
+    Allowed,
+    None,
+}
+
+/// The places whose references have paid with another time. With a `gap` in the index, that may be any.
+struct Doubtful {
+    places: Vec<usize>,
+    gap: Option<Error>,
+}
+
 impl Tally<'_> {
     /// Ends each open payment whose reference has paid before, or all if nothing can show that.
     pub async fn refuse_redated(&mut self, on_result: &mut impl FnMut(usize, &Paid)) -> Result<()> {
-        let (light, sender, list) = (self.light, self.sender, self.payments.list);
-        let is_checked = |place: &usize| self.is_open(*place) && list[*place].can_be_paid_again();
-        if !self.is_dated() || self.is_drawn || !(0..list.len()).any(|it| is_checked(&it)) {
+        let doubtful = self.doubtful(self.open_places().collect(), Lag::Allowed).await?;
+        if doubtful.places.is_empty() {
             return Ok(());
         }
-        let places = Vec::from_iter((0..list.len()).filter(is_checked));
+        // They may have their outcomes, under a former spelling or in a block that is left.
+        self.light.account(self.sender).await?;
+        self.learn_state().await?;
+        self.inquire(doubtful.places.clone(), Proof::AtAnyCost, on_result).await?;
+        self.refuse_doubtful(doubtful, on_result).await;
+        Ok(())
+    }
+
+    /// Ends the payments at the sorted `places`, which can have no outcome under their own times.
+    /// "Too old" advises a new payment, so it takes a reference that has paid under no other.
+    pub async fn end_too_old(
+        &mut self,
+        places: Vec<usize>,
+        on_result: &mut impl FnMut(usize, &Paid),
+    ) -> Result<()> {
+        let doubtful = self.doubtful(places.clone(), Lag::None).await?;
+        self.refuse_doubtful(doubtful, on_result).await;
+        places.into_iter().for_each(|it| self.note(it, Paid::Refused(Error::TooOld), on_result));
+        Ok(())
+    }
+
+    async fn doubtful(&self, mut places: Vec<usize>, lag: Lag) -> Result<Doubtful> {
+        let list = self.payments.list;
+        places.retain(|&it| self.is_dated() && !self.is_drawn && list[it].can_be_paid_again());
+        if places.is_empty() {
+            return Ok(Doubtful { places, gap: None });
+        }
         let former = self.payments.former.iter().map(|&(it, place)| (it, place as usize));
         let mut spellings = Vec::from_iter(places.iter().map(|&it| (list[it].reference, it)));
-        spellings.extend(former.filter(|(_, place)| is_checked(place)));
+        spellings.extend(former.filter(|(_, place)| places.binary_search(place).is_ok()));
         let names = Vec::from_iter(spellings.iter().map(|&(it, place)| (it, self.created(place))));
-        let (doubtful, gap) = match light.used_names(sender).uses(&names).await {
+        let index = self.light.used_names(self.sender);
+        let uses = async {
+            if lag == Lag::None {
+                Box::pin(index.catch_up()).await?;
+            }
+            index.uses(&names).await
+        };
+        match uses.await {
             Ok(uses) => {
                 let taken = spellings.iter().zip(&uses).filter(|(_, [is_taken, _])| *is_taken);
                 let mut taken = BTreeSet::from_iter(taken.map(|(&(_, place), _)| place));
                 // The chain itself answers a true repeat.
                 let repeats = places.iter().zip(&uses).filter(|(_, [_, is_repeat])| *is_repeat);
                 repeats.for_each(|(place, _)| _ = taken.remove(place));
-                (Vec::from_iter(taken), None)
+                Ok(Doubtful { places: Vec::from_iter(taken), gap: None })
             }
-            Err(error) if error.is_pruned() => (places, Some(error)),
-            Err(error) => return Err(error),
-        };
-        if doubtful.is_empty() {
-            return Ok(());
+            Err(error) if error.is_pruned() => Ok(Doubtful { places, gap: Some(error) }),
+            Err(error) => Err(error),
         }
-        // They may have their outcomes, under a former spelling or in a block that is left.
-        light.account(sender).await?;
-        self.learn_state().await?;
-        self.inquire(doubtful.clone(), Proof::AtAnyCost, on_result).await?;
-        let refused = Vec::from_iter(doubtful.into_iter().filter(|&place| self.is_open(place)));
-        let named = refused.iter().take(if gap.is_none() { NAMED } else { 0 });
+    }
+
+    async fn refuse_doubtful(
+        &mut self,
+        Doubtful { mut places, gap }: Doubtful,
+        on_result: &mut impl FnMut(usize, &Paid),
+    ) {
+        let (light, sender, list) = (self.light, self.sender, self.payments.list);
+        places.retain(|&place| self.is_open(place));
+        let named = places.iter().take(if gap.is_none() { NAMED } else { 0 });
         let ask = |&place: &usize| timeout(PATIENCE, light.holder(sender, list[place].reference));
         let mut firsts = join_all(Vec::from_iter(named.map(ask))).await.into_iter();
-        for place in refused {
+        for place in places {
             let first = firsts.next().and_then(|it| it.ok()?.ok()?);
             let created = first.map(|it| Dating::of(it.transfer.order.details.created));
             let redated = Error::Redated { reference: list[place].reference, created };
             self.note(place, Paid::Refused(gap.clone().unwrap_or(redated)), on_result);
         }
-        Ok(())
     }
 
     /// Has this machine remember what the run has paid. If that fails, the next run reads it.

@@ -81,6 +81,7 @@ impl Client {
         let mut is_searched = is_direct && payments.list.iter().all(is_rekey);
         if !is_searched {
             run.tally.search_signed(start, Proof::IfCheap, &mut run.on_result).await?;
+            Box::pin(run.tally.refuse_redated(&mut run.on_result)).await?;
             is_searched = run.tally.open_places().all(|place| run.tally.is_unspent(place, start));
         }
         run.tally.unsearched_through = (!is_searched).then_some(start);
@@ -164,10 +165,15 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
         true
     }
 
-    /// Whether a member of `order` has an outcome that does not hold its reference for the order's whole life.
+    /// Whether a member of `order` has an outcome that does not hold its reference for the order's whole
+    /// life, or may have been paid with another creation time.
     fn would_repeat(&self, order: &Order, places: Range<usize>) -> bool {
         let window = self.client.light().genesis().window_blocks;
         if places.clone().any(|place| self.tally.under_former.contains(&place)) {
+            return true;
+        }
+        let is_redated = |paid: &Paid| matches!(paid, Paid::Refused(it) if !it.is_proved_end());
+        if self.tally.results[places.clone()].iter().flatten().any(is_redated) {
             return true;
         }
         let used = self.tally.results[places].iter().filter_map(|paid| match paid {

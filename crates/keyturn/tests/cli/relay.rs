@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use axum::body::{Body, Bytes};
 use axum::extract::Request;
@@ -38,6 +38,8 @@ pub enum Fault {
     Refuse(ErrorCode),
     /// It has pruned what a query asks for `from` a height below this.
     PrunedBelow(u64),
+    /// The same, for a height that the test moves.
+    Pruning(Arc<AtomicU64>),
     /// It drops the query, as a node ignores one that it does not know.
     NoQuery,
     /// It adds this to the query.
@@ -130,6 +132,10 @@ impl Relay {
             let onward =
                 http.request(parts.method, upstream + passed).headers(parts.headers).body(body);
             let fault = match fault {
+                Fault::Pruning(first) => Fault::PrunedBelow(first.load(Ordering::Relaxed)),
+                fault => fault,
+            };
+            let fault = match fault {
                 Fault::Times(times, fault) => (count <= times).then_some(*fault),
                 Fault::While(is_on, fault) => is_on.load(Ordering::Relaxed).then_some(*fault),
                 Fault::PrunedBelow(first) => {
@@ -169,6 +175,7 @@ async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest
             Fault::Times(..)
             | Fault::While(..)
             | Fault::PrunedBelow(_)
+            | Fault::Pruning(_)
             | Fault::NoQuery
             | Fault::Query(_)
             | Fault::Instead(_),

@@ -60,6 +60,8 @@ struct Known {
     mark: Option<Bookmark>,
     /// A time at which no block was above `mark`.
     current_at: Option<Instant>,
+    /// Whether it has ever reached the newest block. Nobody has accepted a hole that comes later.
+    was_built: bool,
 }
 
 #[derive(Clone)]
@@ -129,7 +131,7 @@ impl Light {
 }
 
 impl UsedNames {
-    /// Whether it has read the whole statement once.
+    /// Whether it has read the whole statement, and has found no hole since.
     pub fn is_built(&self) -> bool {
         self.shared.known.lock().current_at.is_some()
     }
@@ -208,7 +210,7 @@ impl UsedNames {
                 };
                 if is_done {
                     known.mark = known.mark.filter(|it| it.through >= tip).or(Some(end));
-                    known.current_at = Some(began);
+                    (known.current_at, known.was_built) = (Some(began), true);
                     break;
                 }
                 known.mark
@@ -267,9 +269,12 @@ impl UsedNames {
                 Ok(_) => return Err(Error::NoStatement),
             }
         }
-        if !self.light.options().allow_pruned_references {
+        let mut known = self.shared.known.lock();
+        if known.was_built || !self.light.options().allow_pruned_references {
+            known.current_at = None;
             return Err(Error::Unindexed { through });
         }
+        drop(known);
         let lack =
             format!("the index lacks the references up to height {through}, which are pruned");
         self.light.notify(Notice::Warning(lack));
@@ -314,7 +319,8 @@ impl UsedNames {
 
     fn start_anew(&self) {
         self.index.iter().for_each(Index::discard);
-        *self.shared.known.lock() = Known::default();
+        let mut known = self.shared.known.lock();
+        *known = Known { was_built: known.was_built, ..Known::default() };
     }
 }
 

@@ -299,7 +299,11 @@ impl Desk {
             self.light().account(self.account).await?;
             tally.learn_state().await?;
             tally.look_up_logged(Proof::AtAnyCost, &mut |_, _| ()).await?;
-            if tally.fates().iter().any(|it| matches!(it, Fate::Unshown | Fate::Hidden(_))) {
+            let is_unproved = |fate: &Fate| match fate {
+                Fate::Hidden(Error::Redated { .. }) => false,
+                fate => matches!(fate, Fate::Unshown | Fate::Hidden(_)),
+            };
+            if tally.fates().iter().any(is_unproved) {
                 return Err(Error::NoStatement);
             }
         }

@@ -1,20 +1,34 @@
 //! A dated account's retry with another creation time never pays, though the chain would take it.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use keyturn::commands::block_on;
 use keyturn::localnet::Localnet;
 use keyturn_api::ErrorCode;
+use keyturn_chain::{Action, Amount, Details};
+use keyturn_client::{Client, Error, Paid, Payment, Payments, ReferenceText, Wallet};
 use keyturn_payments::period::now_ms;
+use reqwest::Method;
+use serde_json::{Value, json};
 
 use super::fates::{now, with_dated_bank};
 use super::files_of_payments::write;
 use super::{balance, shell};
-use crate::gateway::{Gateway, ok, orders, refused};
+use crate::gateway::{Gateway, ok, orders, refused, send};
 use crate::operators::api;
 use crate::relay::{Fault, Relay};
-use crate::support::{Sandbox, wait_blocks};
+use crate::support::{Sandbox, until, wait_blocks};
 
 fn transfer(sandbox: &Sandbox, reference: &str) -> String {
     let payment = "transfer --from bank --to test:1 --amount 1";
     format!("{payment} --reference {reference} --created {}", now(sandbox))
+}
+
+fn dated(sandbox: &Sandbox, reference: &str) -> Value {
+    let mut order = orders(sandbox)(reference, 1);
+    order["created"] = now_ms().into();
+    order
 }
 
 /// Pays `A`, and waits until the chain has forgotten that. It gives the first height after that payment.
@@ -97,11 +111,7 @@ fn no_dated_references_are_skipped_while_a_node_that_has_them_refuses_to_answer(
 #[test]
 fn a_new_gateway_knows_the_dated_references_that_pruning_has_left_or_else_does_not_pay() {
     let (sandbox, net, kept) = paid_long_ago();
-    let dated = |name| {
-        let mut order = orders(&sandbox)(name, 1);
-        order["created"] = now_ms().into();
-        order
-    };
+    let dated = |name| dated(&sandbox, name);
     let [no_blocks, no_pages] =
         ["/v1", "statement"].map(|it| Relay::new(api(&net, 0), it, Fault::PrunedBelow(kept + 1)));
     move_to_a_new_machine(&sandbox);
@@ -111,4 +121,93 @@ fn a_new_gateway_knows_the_dated_references_that_pruning_has_left_or_else_does_n
     let gateway = start(&no_pages);
     refused(409, "reused", gateway.pay(&dated("A")));
     assert_eq!(ok(gateway.pay(&dated("B")))["outcome"], "settled");
+}
+
+#[test]
+fn a_paid_reference_with_an_earlier_time_is_never_called_too_old() {
+    let (sandbox, net) = with_dated_bank(40);
+    let (early, early_ms) = (transfer(&sandbox, "A"), now_ms() - 1000);
+    let unpaid = early.replace("--reference A", "--reference B");
+    wait_blocks(&net, 0, 2);
+    let gateway = Gateway::start(&sandbox, "--from bank");
+    let mut first = dated(&sandbox, "A");
+    ok(gateway.pay(&first));
+    wait_blocks(&net, 0, 45);
+    sandbox.fails("reused", &early);
+    sandbox.fails("too_old", &unpaid);
+    first["created"] = early_ms.into();
+    refused(409, "reused", gateway.pay(&first));
+}
+
+#[test]
+fn an_atomic_list_with_a_redated_member_is_refused_as_reused() {
+    let (sandbox, _net, _) = paid_long_ago();
+    let gateway = Gateway::start(&sandbox, "--from bank");
+    let list = json!({"payments": (["A", "B"].map(|it| dated(&sandbox, it)))});
+    refused(409, "reused", send(gateway.request(Method::POST, "/v1/atomic").json(&list)));
+    assert_eq!(balance(&sandbox), 999);
+}
+
+#[test]
+fn no_signed_order_is_sent_once_its_reference_has_paid_with_another_time() {
+    let (sandbox, net, _) = paid_long_ago();
+    let (light, to) = (sandbox.light(&net), orders(&sandbox)("", 1)["to"].take());
+    let payment = |name: &str| Payment {
+        reference: name.parse::<ReferenceText>().unwrap().reference(),
+        action: Action::Pay { receiver: to.as_str().unwrap().parse().unwrap(), amount: Amount(1) },
+        details: Details { created: Some(now_ms()), ..Details::NONE },
+    };
+    let list = &["B", "A"].map(payment);
+    let paid = block_on(async {
+        let payer = Wallet::open(&sandbox.path("bank"))?.payer(&light).await?;
+        let bulk = Payment::orders(list, payer.account, light.last_valid(light.height()), 2);
+        let signed = payer.sign(light.network(), bulk).await?;
+        let payments = Payments { list, former: &[], search: None };
+        Ok(Client::start(light).pay_signed(signed, payments, |_, _| ()).await?)
+    });
+    let paid = paid.unwrap();
+    assert_eq!(balance(&sandbox), 999, "it is paid again");
+    assert!(matches!(paid[1], Paid::Refused(Error::Redated { .. })), "{paid:?}");
+}
+
+#[test]
+fn no_drafted_hold_is_submitted_once_its_reference_has_paid_with_another_time() {
+    let (sandbox, net) = with_dated_bank(40);
+    let first = transfer(&sandbox, "A");
+    wait_blocks(&net, 0, 2);
+    sandbox.ok(&format!("{} --hold 60 --draft draft", transfer(&sandbox, "A")));
+    super::edit_draft(&sandbox, |it| it["last_valid"] = 5000.into());
+    sandbox.ok("payment sign draft --from bank --out draft");
+    sandbox.ok(&first);
+    wait_blocks(&net, 0, 45);
+    sandbox.fails("reused", "payment submit draft");
+    assert_eq!(balance(&sandbox), 999);
+}
+
+#[test]
+fn a_gateway_skips_only_what_was_pruned_at_its_start_and_is_not_ready_with_a_later_hole() {
+    let (sandbox, net, kept) = paid_long_ago();
+    move_to_a_new_machine(&sandbox);
+    let pruning = Arc::new(AtomicU64::new(kept));
+    let pruned = Relay::new(api(&net, 0), "/v1", Fault::Pruning(pruning.clone()));
+    let options = format!("--from bank --node {} --allow-pruned-references", pruned.url);
+    let gateway = Gateway::start(&sandbox, &options);
+    until("it is ready", || gateway.get("/readyz").0 == 200);
+    pruning.store(u64::MAX, Ordering::Relaxed);
+    shell(&sandbox, &format!("XDG_STATE_HOME=$PWD/other keyturn {}", transfer(&sandbox, "B")));
+    wait_blocks(&net, 0, 45);
+    refused(503, "pruned", gateway.pay(&dated(&sandbox, "B")));
+    assert_eq!(gateway.get("/readyz").0, 503);
+}
+
+/// The account's state cannot tell that payment from one that another copy made just after its own.
+#[test]
+#[should_panic(expected = "it is stopped")]
+fn known_limit_a_pruned_incoming_payment_stops_no_dated_account() {
+    let (sandbox, net, _) = paid_long_ago();
+    let incoming = sandbox.ok("transfer --from test:2 --to bank --amount 1")["height"].take();
+    let pruned = Fault::PrunedBelow(incoming.as_u64().unwrap() + 1);
+    let pruned = Relay::new(api(&net, 0), "/v1", pruned);
+    let (status, _) = sandbox.run(&format!("{} --node {}", transfer(&sandbox, "B"), pruned.url));
+    assert_eq!(status, 0, "it is stopped");
 }

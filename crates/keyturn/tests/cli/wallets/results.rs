@@ -88,6 +88,22 @@ fn results_that_name_no_network_keep_no_outcome_of_another() {
     pay_after_a_rehearsal(AS_RELEASE_0_4_0);
 }
 
+#[test]
+fn results_that_name_no_network_and_a_height_to_come_stop_no_payment() {
+    let (rehearsal, _net) = with_bank(&quick(1));
+    let own = rehearsal.ok("account show bank")["id"].take();
+    write(&rehearsal, &format!("to,amount,reference\n{own},9,A\n"));
+    rehearsal.ok("pay day.csv --from bank --results out.csv");
+    shell(&rehearsal, AS_RELEASE_0_4_0);
+    shell(&rehearsal, "sed -Ei 's/,settled,,[0-9]+,/,settled,,9000000,/' out.csv");
+    assert!(shell(&rehearsal, "cat out.csv").contains("9000000"));
+    let sandbox = Sandbox::new();
+    let _net = sandbox.network(&quick(1));
+    shell(&rehearsal, &format!("cp -a bank day.csv out.csv {}", sandbox.path("").display()));
+    sandbox.ok("account open bank --from test:0 --amount 10");
+    assert_eq!(sandbox.ok("pay day.csv --from bank --results out.csv")["settled"], 1);
+}
+
 fn pay_after_a_rehearsal(edit: &str) {
     let (rehearsal, _net) = with_bank(&quick(1));
     write(&rehearsal, "to,amount,reference\nTO,900,A\n");
