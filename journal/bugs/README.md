@@ -49,7 +49,10 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A damaged frame head in `sealed/` cost the later epochs](damaged-head-hid-later-epochs.md)
 - [A disk fault under accounts' lattice keys left a node with no remedy that works](damaged-key-stops-a-node.md)
 - [A dated account's retry with another time paid twice](dated-retry-paid-twice.md)
+- [The first version of pacs.008 was refused](first-version-of-pacs008-was-refused.md)
+- [A gateway whose account was frozen said that it was ready](frozen-gateway-said-ready.md)
 - [A pruned incoming payment stops a dated wallet](incoming-payment-stops-a-dated-wallet.md)
+- [A body that was no pacs.008 got 503 while no node answered](malformed-message-got-503.md)
 - [Results from a longer test network stopped `pay`](old-results-named-a-future-height.md)
 - [Python paid a drawn reference twice from a dated account](python-paid-a-drawn-reference-twice.md)
 - [Python's index skipped payments that the node still had](python-skipped-kept-payments.md)

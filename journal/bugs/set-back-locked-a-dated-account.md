@@ -6,6 +6,6 @@
 
 **Fix.** The floor must not fall, since it keeps old payments from being made again. But the chain takes a lasting order from a dated account. So the command line and the Rust wallet send one while the floor is out of reach, and still answer its repeat afterwards.
 
-**Left.** A gateway's JSON routes and a teller refuse such an order, so the owner moves the money to a new account.
+A gateway's JSON routes refused such an order at first, since the teller checked it against the account's kind alone. After a set-back it now leaves that to the same check as the wallet's. The caller must still leave `created` out.
 
 **Test.** `a_dated_account_whose_floor_is_left_in_the_future_pays_with_no_creation_time`.

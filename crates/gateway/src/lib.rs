@@ -113,6 +113,7 @@ impl Gateway {
         tokio::select! {
             failed = server::run(listener, tls, routes::router(app.clone()), connections) => failed,
             never = app.readiness.watch(app.light()) => match never {},
+            never = app.readiness.watch_account(app.light(), account) => match never {},
             never = app.index_references() => match never {},
             () = app.finish_after(stop) => Ok(()),
         }

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use keyturn_chain::AccountId;
 use keyturn_client::{Error, Light};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -16,9 +17,12 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(8);
 /// Only a payment shows that the keys sign again, so callers are let back after this long.
 const KEY_PAUSE: Duration = Duration::from_secs(10);
 
+const FROZEN: &str = "the nodes say that the account is frozen";
+
 #[derive(Default)]
 pub struct Readiness {
     is_stopping: AtomicBool,
+    is_frozen: AtomicBool,
     /// Why the last probe of the network failed.
     outage: Mutex<Option<Refusal>>,
     /// When the keys last failed, and how.
@@ -28,6 +32,9 @@ pub struct Readiness {
 impl Readiness {
     pub fn check(&self) -> Answer<()> {
         self.require_running()?;
+        if self.is_frozen.load(Relaxed) {
+            return Err(Refusal::new(503, "frozen", FROZEN));
+        }
         let unsigned = self.unsigned.lock().clone().filter(|(at, _)| at.elapsed() < KEY_PAUSE);
         unsigned.map(|(_, error)| error.into()).or(self.outage.lock().clone()).map_or(Ok(()), Err)
     }
@@ -49,6 +56,22 @@ impl Readiness {
             let before = self.unsigned.lock().replace((Instant::now(), error.clone()));
             if before.is_none_or(|(at, _)| at.elapsed() >= KEY_PAUSE) {
                 tracing::error!(%error, "cannot sign");
+            }
+        }
+    }
+
+    /// Follows what the nodes say of a freeze. Their silence changes nothing.
+    pub async fn watch_account(&self, light: &Light, account: AccountId) -> Infallible {
+        loop {
+            sleep(PROBE_PERIOD).await;
+            let Ok(Ok(now)) = timeout(PROBE_TIMEOUT, light.is_said_to_be_frozen(account)).await
+            else {
+                continue;
+            };
+            match (self.is_frozen.swap(now, Relaxed), now) {
+                (false, true) => tracing::error!(cause = FROZEN, "not ready"),
+                (true, false) => tracing::info!("the account is no longer frozen"),
+                _ => {}
             }
         }
     }

@@ -52,7 +52,7 @@ pub(crate) fn in_transaction(path: &str) -> Option<Kind> {
     })
 }
 
-/// Version 2 has `BIC` for `BICFI`.
+/// Versions 1 and 2 have `BIC` for `BICFI`.
 fn in_agent(path: &str) -> Option<Kind> {
     let inner = match split(path) {
         ("" | "FinInstnId", inner) => inner,
@@ -62,7 +62,7 @@ fn in_agent(path: &str) -> Option<Kind> {
         ("BICFI" | "BIC", "") | ("ClrSysMmbId", "MmbId") => ESSENTIAL,
         ("ClrSysMmbId", "ClrSysId/Cd" | "ClrSysId/Prtry") => CONDITION,
         ("" | "ClrSysMmbId", "" | "ClrSysId") => Kind::Group,
-        ("LEI" | "Nm" | "PstlAdr" | "Othr", _) => Kind::Harmless,
+        ("LEI" | "Nm" | "PstlAdr" | "Othr" | "NmAndAdr" | "PrtryId", _) => Kind::Harmless,
         _ => return None,
     })
 }

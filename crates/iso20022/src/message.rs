@@ -5,7 +5,7 @@ use crate::report::{Code, Fault};
 use crate::scan::{Fields, Scanned, scan};
 use crate::{Error, Result};
 
-/// A customer credit transfer of version 2 or later, bare or in an envelope.
+/// A customer credit transfer, bare or in an envelope.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Message(pub(crate) Scanned);
 

@@ -21,7 +21,8 @@ const MAX_PIECE_BYTES: usize = 16 << 10;
 const MAX_FIELD_CHARS: usize = 35;
 
 pub(crate) const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:";
-const BODY: &str = "FIToFICstmrCdtTrf";
+/// The first version names its body after itself.
+const BODIES: [&str; 2] = ["FIToFICstmrCdtTrf", "pacs.008.001.01"];
 const COPY_MARK: &str = "/AppHdr/CpyDplct";
 const DEFINITION: &str = "/AppHdr/MsgDefIdr";
 
@@ -156,10 +157,12 @@ impl Scanner {
         self.depth += 1;
         self.path.extend(["/", name]);
         match self.place {
-            Place::BeforeBody if name == BODY => {
+            Place::BeforeBody if BODIES.contains(&name) => {
                 self.place = Place::InBody { body: self.path.len() }
             }
-            _ if name == BODY => return Err(Error::new("send one pacs.008 in each request")),
+            _ if BODIES.contains(&name) => {
+                return Err(Error::new("send one pacs.008 in each request"));
+            }
             Place::InBody { body } if name == "SplmtryData" => {
                 self.place = Place::InSupplement { body }
             }

@@ -19,6 +19,12 @@ impl Light {
     pub fn require_fit(&self, sender: &Account, payments: &[Payment]) -> Result<()> {
         require_fit(self.has_log().then(|| sender.standing.kind()), payments)
     }
+
+    /// Whether a dated account may have to make `payments` with no `created`. See [`Tally::require_fit`].
+    pub(super) fn may_go_undated(&self, payments: &[Payment]) -> bool {
+        require_fit(Some(AccountKind::Lasting), payments).is_ok()
+            && self.schedule().newest().lineage().is_some_and(|it| !it.time_set_backs.is_empty())
+    }
 }
 
 /// The sender has no `kind` before protocol version 5.
@@ -81,9 +87,7 @@ impl Tally<'_> {
         let strict = require_fit(self.state.as_ref().map(|it| it.account.standing.kind()), list);
         let floor = self.state.as_ref().and_then(Sender::floor).filter(|_| strict.is_err());
         let Some(floor) = floor else { return strict };
-        let was_set_back =
-            light.schedule().newest().lineage().is_some_and(|it| !it.time_set_backs.is_empty());
-        if !was_set_back || require_fit(Some(AccountKind::Lasting), list).is_err() {
+        if !light.may_go_undated(list) {
             return strict;
         }
         let ahead = Floor::most_ahead_ms(

@@ -43,13 +43,15 @@ type Open<'a> = (&'a mut Instruction, &'a mut Option<Record>);
 ))]
 pub async fn transfer(State(app): State<Arc<App>>, body: Payload<MAX_BYTES>) -> Answer {
     app.gateway.messaging.require_directory()?;
+    // The body counts toward the limit on memory for as long as its transactions wait.
+    let read = move || Ok((Message::parse(&body.bytes).map_err(Refusal::malformed)?, body));
+    let (message, _body) = off_thread(read).await?;
     if !app.light().has_log_now().await? {
         return Err(Refusal::new(501, "not_configured", "ISO 20022 needs protocol version 5"));
     }
     let (reader, currency) = (app.clone(), app.gateway.messaging.currency(app.light()).await?);
-    // The body counts toward the limit on memory for as long as its transactions wait.
-    let read = move || Ok((reader.plan(&body.bytes, &currency)?, body));
-    let ((message, mut plan), _body) = off_thread(read).await?;
+    let (mut plan, message) =
+        off_thread(move || Ok((reader.plan(&message, &currency)?, message))).await?;
     let known = app.known_outcomes(&message, &mut plan).await?;
     // The answer `reused` says that nothing is on its way.
     for (instruction, _) in plan.iter().zip(&known).filter(|(_, known)| known.is_none()) {
@@ -83,8 +85,7 @@ fn proved(Record { id, height, outcome }: Record) -> Proved {
 }
 
 impl App {
-    fn plan(&self, bytes: &[u8], currency: &Currency) -> Answer<(Message, Vec<Instruction>)> {
-        let message = Message::parse(bytes).map_err(Refusal::malformed)?;
+    fn plan(&self, message: &Message, currency: &Currency) -> Answer<Vec<Instruction>> {
         let directory = &self.gateway.messaging.directory;
         let scheme = Scheme {
             currency,
@@ -92,14 +93,14 @@ impl App {
             now: ZonedDateTime::now(),
             version: self.light().version(),
         };
-        let plan = scheme.plan(&message).map_err(Refusal::malformed)?;
+        let plan = scheme.plan(message).map_err(Refusal::malformed)?;
         // The teller would refuse such a transaction only after it has taken the others.
         for (instruction, number) in plan.iter().zip(1..) {
             ReferenceText::ordinary(&instruction.reference.to_string()).map_err(|cause| {
                 Refusal::malformed(format_args!("transaction {number}: {cause}"))
             })?;
         }
-        Ok((message, plan))
+        Ok(plan)
     }
 
     /// The outcome of each transaction for which no order may be sent.

@@ -11,7 +11,7 @@ use keyturn_serve::process::answer_scrape;
 use crate::App;
 use crate::refusal::{Answer, Refusal};
 
-/// Passes while a node proves recent blocks, the keys sign, and the gateway is not stopping.
+/// Passes while a node proves recent blocks, the keys sign, the account is not frozen, and the gateway is not stopping.
 #[utoipa::path(get, path = paths::READY, tag = "node", responses((status = OK, body = Health)))]
 pub async fn ready(State(app): State<Arc<App>>) -> Answer<Json<Health>> {
     app.require_ready().map_err(Refusal::without_details).map(|()| Json(Health { ok: true }))

@@ -1,6 +1,6 @@
 use keyturn_iso20022::{MAX_BYTES, MAX_DEPTH, MAX_TRANSACTIONS, Message};
 
-use crate::{TRANSFER, edited, transaction};
+use crate::{Bank, TRANSFER, edited, transaction};
 
 #[test]
 fn a_message_is_the_same_however_it_is_written() {
@@ -25,10 +25,12 @@ fn a_message_is_the_same_however_it_is_written() {
 }
 
 #[test]
-#[should_panic(expected = "no pacs.008")]
-fn known_limit_the_first_version_is_read() {
+fn the_first_version_is_read() {
     let text = edited("001.08", "001.01").replace("FIToFICstmrCdtTrf", "pacs.008.001.01");
-    Message::parse(text.as_bytes()).unwrap();
+    let (bank, text) = (Bank::usual(), text.replace("BICFI", "BIC"));
+    assert_eq!(bank.only(&text), bank.only(TRANSFER));
+    let combined = text.replace("<BIC>", "<CmbndId><BIC>").replace("</BIC>", "</BIC></CmbndId>");
+    assert!(bank.plan(&combined).unwrap_err().to_string().contains("CmbndId"));
 }
 
 #[test]

@@ -7,6 +7,7 @@ use keyturn_chain::format_time;
 use keyturn_crypto::ProtocolVersion;
 use serde_json::Value;
 
+use crate::gateway::{Gateway, ok, orders};
 use crate::operators::{api, get, pass};
 use crate::relay::{Fault, Relay};
 use crate::support::{BINARY, Sandbox, quick, until};
@@ -150,6 +151,9 @@ fn a_dated_account_whose_floor_is_left_in_the_future_pays_with_no_creation_time(
         [(); 2].map(|()| sandbox.ok(&format!("{pay} later"))["earlier"].take()),
         [false, true]
     );
+    let (gateway, order) = (Gateway::start(&sandbox, "--from bank"), orders(&sandbox));
+    let earlier = |name| ok(gateway.pay(&order(name, 1)))["earlier"].take();
+    assert_eq!(["later", "new", "new"].map(earlier), [true, false, true]);
 }
 
 #[test]

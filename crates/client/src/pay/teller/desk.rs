@@ -213,12 +213,17 @@ impl Desk {
             Err(error) => return jobs.iter().for_each(|job| fail(job, error.clone())),
         };
         let kind = sender.as_ref().map(|it| it.account.standing.kind());
-        jobs.retain(|job| {
+        let fit = |job: &Job| {
             let kind = if job.is_lasting { kind.and(Some(AccountKind::Lasting)) } else { kind };
             require_fit(kind, std::slice::from_ref(&job.payment))
-                .map_err(|it| fail(job, it))
-                .is_ok()
-        });
+        };
+        // The account's present state decides on these.
+        let (undated, unfit): (Vec<_>, Vec<_>) =
+            jobs.extract_if(.., |job| fit(job).is_err()).partition(|job| {
+                kind.is_some() && self.light().may_go_undated(std::slice::from_ref(&job.payment))
+            });
+        unfit.iter().for_each(|job| fail(job, fit(job).expect_err("it is unfit")));
+        let is_fit = kind.is_some();
         let (light, now) = (self.light(), UNIX_EPOCH.elapsed().unwrap_or_default());
         let span = light.block_time().mul_f64(light.genesis().window_blocks as f64 / 8.0);
         let usual = now.saturating_sub(span)..=now + span;
@@ -230,13 +235,20 @@ impl Desk {
             _ => false,
         }));
         tokio::join!(
-            self.see_through(joined, sender.clone(), Grouping::Joined),
-            self.see_through(jobs, sender, Grouping::Bulks),
-            self.see_through(unusual, None, Grouping::Bulks),
+            self.see_through(joined, sender.clone(), Grouping::Joined, is_fit),
+            self.see_through(jobs, sender, Grouping::Bulks, is_fit),
+            self.see_through(unusual, None, Grouping::Bulks, is_fit),
+            self.see_through(undated, None, Grouping::Bulks, false),
         );
     }
 
-    async fn see_through(&self, jobs: Vec<Job>, sender: Option<Sender>, grouping: Grouping) {
+    async fn see_through(
+        &self,
+        jobs: Vec<Job>,
+        sender: Option<Sender>,
+        grouping: Grouping,
+        is_fit: bool,
+    ) {
         if jobs.is_empty() {
             return;
         }
@@ -258,7 +270,7 @@ impl Desk {
         };
         tokio::select! {
             () = bulk.is_abandoned() => {}
-            paid = bulk.pay(sender) => if let Err(error) = paid {
+            paid = bulk.pay(sender, is_fit) => if let Err(error) = paid {
                 (0..list.len()).for_each(|place| bulk.answer(place, Err(error.clone())));
             },
         }
@@ -348,7 +360,7 @@ fn is_forged(paid: &Paid) -> bool {
 }
 
 impl Bulk<'_> {
-    async fn pay(&self, sender: Option<Sender>) -> Result<()> {
+    async fn pay(&self, sender: Option<Sender>, is_fit: bool) -> Result<()> {
         let Desk { client, account, .. } = self.desk;
         let mut on_result = |place, paid: &Paid| {
             if !is_forged(paid) {
@@ -357,7 +369,7 @@ impl Bulk<'_> {
         };
         let mut tally = Tally::new(client.light(), *account, self.payments);
         let height = sender.is_some().then(|| client.light().height());
-        (tally.state, tally.is_fit) = (sender, self.desk.sender.get().is_some());
+        (tally.state, tally.is_fit) = (sender, is_fit);
         (tally.grouping, tally.is_shared) = (self.grouping, true);
         tally.deadlines = &self.deadlines;
         let unused = match self.desk.sieve.get().and_then(|sieve| tally.sift(sieve)) {

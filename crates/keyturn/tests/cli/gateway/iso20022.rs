@@ -19,7 +19,7 @@ use crate::wallets::{balance, with_bank};
 const TRANSFER: &str = include_str!("../../../../iso20022/tests/iso20022/transfer.xml");
 
 /// A gateway in whose directory `agent` has the account `to`.
-fn start(sandbox: &Sandbox, agent: &str, to: &str) -> Gateway {
+pub fn start(sandbox: &Sandbox, agent: &str, to: &str) -> Gateway {
     let id = sandbox.ok(&format!("account show {to}"))["id"].take();
     std::fs::write(sandbox.path("agents.csv"), format!("agent,account\n{agent},{id}\n")).unwrap();
     Gateway::start(sandbox, "--from bank --currency EUR --directory agents.csv")
@@ -47,7 +47,7 @@ fn texts(xml: &Value, tags: &[&str]) -> String {
 }
 
 #[track_caller]
-fn statuses(gateway: &Gateway, text: &str) -> String {
+pub fn statuses(gateway: &Gateway, text: &str) -> String {
     texts(&ok(post(gateway, text)), &["TxSts", "Cd"])
 }
 
@@ -462,4 +462,12 @@ fn a_transaction_meets_a_payment_under_its_short_bic_from_before_version_5() {
     ok(gateway.pay(&orders(&sandbox)("AAAADEFF/TX-1", 100)));
     activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 5"));
     assert_eq!((statuses(&gateway, &by_txid()).as_str(), balance(&sandbox)), ("ACSC", 900));
+}
+
+#[test]
+fn a_body_that_is_no_message_is_refused_with_no_node() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
+    net.stop(&net.all()).unwrap();
+    refused(400, "malformed", post(&gateway, "<Document/>"));
 }

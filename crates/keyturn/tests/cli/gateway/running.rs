@@ -10,7 +10,7 @@ use reqwest::Method;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::{Gateway, ok, orders, refused, send};
-use crate::operators::api;
+use crate::operators::{activation, api, pass};
 use crate::relay::{Fault, Relay};
 use crate::support::{ask, quick, until, wait_blocks};
 use crate::wallets::{balance, shell, with_bank};
@@ -207,4 +207,15 @@ fn a_list_with_no_outcome_counts_as_unknown() {
     drop(relay);
     assert!(send(gateway.request(Method::POST, "/v1/atomic").json(&list)).0 > 500);
     assert_eq!(gateway.metric(r#"payments_total{result="unknown"}"#), 1);
+}
+
+#[test]
+fn it_is_not_ready_while_its_account_is_frozen() {
+    let (sandbox, net) = with_bank(&quick(1));
+    sandbox.ok("localnet migrate --dir net --suite hybrid");
+    let gateway = Gateway::start(&sandbox, "--from bank");
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--classical-accounts frozen"));
+    until("it is not ready", || gateway.get("/readyz").1["error"]["code"] == "frozen");
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--classical-accounts closed"));
+    until("it is ready", || gateway.get("/readyz").0 == 200);
 }
