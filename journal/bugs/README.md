@@ -51,14 +51,17 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A dated account's retry with another time paid twice](dated-retry-paid-twice.md)
 - [The first version of pacs.008 was refused](first-version-of-pacs008-was-refused.md)
 - [A gateway whose account was frozen said that it was ready](frozen-gateway-said-ready.md)
+- [A gap in a gateway's index hid a paid transaction](gap-in-the-index-hid-a-paid-transaction.md)
 - [A pruned incoming payment stops a dated wallet](incoming-payment-stops-a-dated-wallet.md)
 - [A body that was no pacs.008 got 503 while no node answered](malformed-message-got-503.md)
 - [Results from a longer test network stopped `pay`](old-results-named-a-future-height.md)
+- [A past statement still failed in a halt](past-statement-needed-the-present-state.md)
 - [Python paid a drawn reference twice from a dated account](python-paid-a-drawn-reference-twice.md)
 - [Python's index skipped payments that the node still had](python-skipped-kept-payments.md)
 - [The option for pruned references covered later holes too](allowed-hole-covered-later-payments.md)
 - [An atomic list with a redated member was called pruned](redated-list-was-called-pruned.md)
 - [A paid reference was called too old](paid-reference-was-called-too-old.md)
+- [A transaction got RJCT, and an older gateway then paid it](rejection-by-a-short-bic-was-not-final.md)
 - [A signed order was sent though its reference had paid with another time](signed-order-skipped-the-dated-check.md)
 - [A row of dead leaders halts a live quorum](dead-leaders.md)
 - [A report into a dead pipe removed the note of a transfer](dead-reader-forgot-a-transfer.md)

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Result, bail};
-use keyturn_chain::{AssetId, AssetTerms};
+use keyturn_chain::{AccountId, AssetId, AssetTerms, Height};
 use keyturn_client::Light;
 use keyturn_iso20022::{Currency, Directory};
 use keyturn_payments::csv::table::{self, Columns};
@@ -53,7 +53,25 @@ impl Messaging {
             }
             Ok(known.0)
         });
-        currency(terms.await?, self.given.as_deref())
+        self.currency_of(terms.await?)
+    }
+
+    /// As [`Self::currency`], for a statement that ends at the verified `height`. It works in a halt.
+    pub(crate) async fn currency_since(
+        &self,
+        light: &Light,
+        id: AccountId,
+        height: Height,
+    ) -> Answer<Currency> {
+        let known = self.terms.try_lock().ok().and_then(|it| it.0);
+        self.currency_of(match known {
+            None => in_time(async { Ok(light.terms_since(id, height).await?) }).await?,
+            known => known,
+        })
+    }
+
+    fn currency_of(&self, terms: Option<AssetTerms>) -> Answer<Currency> {
+        currency(terms, self.given.as_deref())
             .map_err(|cause| Refusal::new(501, "not_configured", cause))
     }
 

@@ -19,6 +19,8 @@ pub struct Instruction {
     pub claim: Option<Claim>,
     /// The height at which another transaction has claimed its `TxId`.
     pub(crate) rival_since: Option<Height>,
+    /// The payment that has its claim's reference.
+    pub(crate) met: Option<TransferId>,
     pub action: Action,
     pub details: Details,
     /// Why it is cancelled.
@@ -90,7 +92,20 @@ impl Instruction {
             self.rival_since = Some(first.height);
             self.cancel(Code::Duplicate.because("another transaction has its TxId"));
         }
-        !first.outcome.is_rejected()
+        self.met = (!first.outcome.is_rejected()).then_some(first.id);
+        self.met.is_some()
+    }
+
+    /// Makes it a cancellation if `status` rejects it while its own reference may be free, and says so.
+    /// A gateway of release 0.4.0 knows no other, and would pay a resend.
+    pub fn must_cancel(&mut self, status: &Status) -> bool {
+        match (status, self.met.take()) {
+            (Status::Rejected(fault, Some(first)), Some(met)) if first.id == met => {
+                self.cancel(fault.clone());
+                true
+            }
+            _ => false,
+        }
     }
 
     /// `None` if its reference has a payment that may or may not be this one, or an open hold that may

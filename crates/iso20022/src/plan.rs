@@ -59,6 +59,7 @@ impl Scheme<'_> {
                 reference,
                 claim: claim(fields, reference),
                 rival_since: None,
+                met: None,
                 fault: payment.clone().err(),
                 deadline: due.ok().flatten().filter(|_| payment.is_ok()),
                 action: payment.unwrap_or(Action::Cancel),

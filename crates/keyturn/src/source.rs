@@ -233,18 +233,12 @@ fn read_checkpoint(text: &str) -> Result<(Checkpoint, Option<Header>)> {
 impl Source {
     /// A light client that tells `on_notice` of its work.
     pub fn light(&self, on_notice: impl Fn(Notice) + Send + Sync + 'static) -> Result<Light> {
-        self.light_at(self.roots.checkpoints()?.blocks(), self.allow_stale, on_notice)
-    }
-
-    /// A silent light client for facts about the past, which the last state of a halted node has too.
-    pub fn light_for_the_past(&self) -> Result<Light> {
-        self.light_at(self.roots.checkpoints()?.blocks(), true, drop)
+        self.light_at(self.roots.checkpoints()?.blocks(), on_notice)
     }
 
     fn light_at(
         &self,
         Checkpoints { latest: checkpoint, earlier }: Checkpoints,
-        allow_stale: bool,
         on_notice: impl Fn(Notice) + Send + Sync + 'static,
     ) -> Result<Light> {
         let genesis = self.roots.genesis()?;
@@ -252,7 +246,7 @@ impl Source {
         let nodes = nodes.ok_or_else(|| failure(USAGE, "give --node URL or --network FILE"))?;
         let on_notice = Arc::new(on_notice);
         let options = Options {
-            allow_stale,
+            allow_stale: self.allow_stale,
             allow_pruned_references: self.allow_pruned_references,
             earlier_checkpoints: Vec::from_iter(earlier),
             on_notice,
@@ -280,7 +274,7 @@ impl Source {
     ) -> Result<T> {
         let print = self.notice_printer();
         let end = Checkpoints::of(Some(self.roots.require_checkpoint()?), None);
-        let light = self.light_at(end, self.allow_stale, move |notice| match notice {
+        let light = self.light_at(end, move |notice| match notice {
             Notice::Warning(_) => {}
             other => print(other),
         })?;

@@ -6,15 +6,16 @@ use std::pin::pin;
 use futures_util::future::{Either, select};
 use futures_util::{FutureExt, TryFutureExt};
 use keyturn_api::paths::{self, fill};
-use keyturn_api::{ErrorCode, HoldProofs, HoldRecord, Supply};
+use keyturn_api::{ErrorCode, HoldProofs, HoldRecord, StateQuery, Supply};
 use keyturn_chain::{
-    Asset, AssetId, AssetTerms, Entry, Header, Height, Hold, Outcome, Role, TransferId, encode,
+    AccountId, Asset, AssetId, AssetTerms, Entry, Header, Height, Hold, Outcome, Role, TransferId,
+    encode,
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Duration, sleep};
 
-use super::newest::GRACE;
+use super::newest::{GRACE, proof_in};
 use super::{Light, behind};
 use crate::{Error, Node, Record, Result};
 
@@ -56,11 +57,35 @@ impl Light {
         }
         let floor = self.floor();
         let read = async |node: Node| {
-            let Supply { proof, header, .. } = self.current(&node, paths::SUPPLY).await?;
-            let proved = proof.zip(header).filter(|(_, header)| header.0.height >= floor);
-            let (proof, header) = proved.ok_or_else(|| behind(&node, floor))?;
-            proof.0.check(&header.0).map_err(|cause| node.bad_answer(cause))?;
-            self.confirm(&node, &header.0, Duration::ZERO).await.map(|()| proof.0.assets)
+            self.assets_in(self.current(&node, paths::SUPPLY).await?, &node, floor).await
+        };
+        self.read(read).await
+    }
+
+    async fn assets_in(&self, supply: Supply, node: &Node, floor: Height) -> Result<Vec<Asset>> {
+        let proved = supply.proof.zip(supply.header).filter(|(_, header)| header.0.height >= floor);
+        let (proof, header) = proved.ok_or_else(|| behind(node, floor))?;
+        proof.0.check(&header.0).map_err(|cause| node.bad_answer(cause))?;
+        self.confirm(node, &header.0, Duration::ZERO).await.map(|()| proof.0.assets)
+    }
+
+    /// The terms of the asset of the account `id`, at the verified `height` or later. The last state of a
+    /// halted chain will do, since an account keeps its asset, and an asset its terms.
+    pub async fn terms_since(&self, id: AccountId, height: Height) -> Result<Option<AssetTerms>> {
+        if !self.has_log() {
+            return Ok(None);
+        }
+        let any_state = &StateQuery { stale: Some(true) };
+        let read = async |node: Node| {
+            let assets =
+                self.assets_in(node.get(paths::SUPPLY, any_state).await?, &node, height).await?;
+            if assets.iter().all(|it| it.terms.is_none()) {
+                return Ok(None);
+            }
+            let record = node.get(&fill(paths::ACCOUNT, id), any_state).await?;
+            let (header, proof) = proof_in(record, &node, id)?;
+            self.confirm(&node, &header, Duration::ZERO).await?;
+            Ok(assets.get(proof.account.standing.asset().index()).and_then(|it| it.terms))
         };
         self.read(read).await
     }

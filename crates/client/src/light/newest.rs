@@ -467,7 +467,11 @@ impl Light {
 }
 
 /// The header under which `record` proves the account `id`. That header is still to be confirmed.
-fn proof_in(record: AccountRecord, node: &Node, id: AccountId) -> Result<(Header, AccountProof)> {
+pub(super) fn proof_in(
+    record: AccountRecord,
+    node: &Node,
+    id: AccountId,
+) -> Result<(Header, AccountProof)> {
     let (header, proof) = (record.header.ok_or_else(|| behind(node, Height(1)))?.0, record.proof.0);
     proof.check(&header).map_err(|rejection| node.bad_answer(rejection))?;
     if proof.account.posting.account != id {

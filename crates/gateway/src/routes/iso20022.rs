@@ -53,16 +53,10 @@ pub async fn transfer(State(app): State<Arc<App>>, body: Payload<MAX_BYTES>) -> 
     let (mut plan, message) =
         off_thread(move || Ok((reader.plan(&message, &currency)?, message))).await?;
     let known = app.known_outcomes(&message, &mut plan).await?;
-    // The answer `reused` says that nothing is on its way.
-    for (instruction, _) in plan.iter().zip(&known).filter(|(_, known)| known.is_none()) {
-        for reference in references(instruction) {
-            app.require_no_other_time(reference, None).await?;
-        }
-    }
     let records = timeout(COMMIT_TIMEOUT + GRACE, app.outcomes(&mut plan, known)).await;
     let records = records.map_err(|_| Refusal::undecided())??;
     let statuses = stream::iter(plan.into_iter().zip(records))
-        .map(|(instruction, record)| app.status(instruction, record))
+        .map(|(instruction, record)| app.final_status(instruction, record))
         .buffered(RECEIPTS_AT_ONCE);
     let statuses: Vec<_> = statuses.try_collect().await?;
     off_thread(move || Ok(typed(XML, message.report(&statuses, rand::random(), now_ms())))).await
@@ -113,18 +107,54 @@ impl App {
         // A resend need not sign the cancellations again that have had their outcome.
         let cancels_many =
             plan.iter().filter(|it| it.action == Action::Cancel).count() > FIRST_WAVE;
-        let asked =
-            plan.iter().filter(|it| objection.is_some() || cancels_many || it.claim.is_some());
-        let logged = self.logged(asked.flat_map(references).collect()).await?;
-        let known = Vec::from_iter(plan.iter_mut().map(|it| {
-            let claimed = it.claim.as_ref().and_then(|it| logged.get(&it.reference));
-            let spelled = claimed.and_then(|&first| self.heed(it, first));
-            logged.get(&it.reference).copied().or(spelled)
-        }));
-        match objection {
-            Some(cause) if known.contains(&None) => Err(Refusal::malformed(cause)),
-            _ => Ok(known),
+        let (mut known, asks_all) = (vec![None; plan.len()], objection.is_some() || cancels_many);
+        self.ask_log(plan, &mut known, |it| asks_all || it.claim.is_some()).await?;
+        if let Some(cause) = objection.filter(|_| known.contains(&None)) {
+            return Err(Refusal::malformed(cause));
         }
+        // One that has its outcome needs no check, which an index with a gap would fail.
+        if self.require_none_dated(plan, &known).await.is_err() {
+            self.ask_log(plan, &mut known, |_| true).await?;
+            self.require_none_dated(plan, &known).await?;
+        }
+        Ok(known)
+    }
+
+    /// Notes the outcomes that the log has of the open instructions that are `asked`.
+    async fn ask_log(
+        &self,
+        plan: &mut [Instruction],
+        known: &mut [Option<Record>],
+        asked: impl Fn(&Instruction) -> bool,
+    ) -> Answer<()> {
+        let open = Vec::from_iter(
+            plan.iter_mut().zip(known).filter(|(it, known)| known.is_none() && asked(it)),
+        );
+        let logged = self.logged(open.iter().flat_map(|(it, _)| references(it)).collect()).await?;
+        for (instruction, known) in open {
+            let claimed = instruction.claim.as_ref().and_then(|it| logged.get(&it.reference));
+            let met = claimed.and_then(|&first| self.heed(instruction, first));
+            // Another transaction may have cancelled the reference after `met` had paid this one.
+            let is_void = |own: &Record| {
+                own.outcome.is_rejected() && met.is_some_and(|it| it.height < own.height)
+            };
+            *known = logged.get(&instruction.reference).copied().filter(|it| !is_void(it)).or(met);
+        }
+        Ok(())
+    }
+
+    /// It comes before any order, since the answer `reused` says that nothing is on its way.
+    async fn require_none_dated(
+        &self,
+        plan: &[Instruction],
+        known: &[Option<Record>],
+    ) -> Answer<()> {
+        for (instruction, _) in plan.iter().zip(known).filter(|(_, known)| known.is_none()) {
+            for reference in references(instruction) {
+                self.require_no_other_time(reference, None).await?;
+            }
+        }
+        Ok(())
     }
 
     /// The outcomes that the chain's log has for any of `references`.
@@ -213,7 +243,17 @@ impl App {
         }
     }
 
-    async fn status(&self, instruction: Instruction, first: Record) -> Answer<Status> {
+    async fn final_status(&self, mut instruction: Instruction, first: Record) -> Answer<Status> {
+        let status = self.status(&instruction, first).await?;
+        if !instruction.must_cancel(&status) {
+            return Ok(status);
+        }
+        let own = self.send(&instruction).await?.ok_or_else(Refusal::undecided)?;
+        // The bank is told of the payment that is in the way, and not of the cancellation.
+        if own.outcome.is_rejected() { Ok(status) } else { self.status(&instruction, own).await }
+    }
+
+    async fn status(&self, instruction: &Instruction, first: Record) -> Answer<Status> {
         let present = self.up_to_date(first).await?;
         let proved = proved(present);
         let ending = match instruction.ending(self.teller().account(), proved) {

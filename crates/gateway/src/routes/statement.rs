@@ -60,14 +60,12 @@ pub async fn statement(
     Query(asked): Query<Asked>,
     headers: HeaderMap,
 ) -> Answer {
-    let currency = match wants_xml(&headers) {
-        true => Some(app.gateway.messaging.currency(app.light()).await?),
-        false => None,
-    };
     let period = asked.period().map_err(Refusal::malformed)?;
     let _place = app.statements.try_acquire().map_err(|_| Refusal::busy("statements"))?;
     let read =
         app.read(Read::of(app.light(), app.teller().account(), period, asked.partial)).await?;
+    let currency = app.gateway.messaging.currency_since(app.light(), read.id, read.part.through);
+    let currency = if wants_xml(&headers) { Some(currency.await?) } else { None };
     let app = app.clone();
     off_thread(move || match &currency {
         Some(currency) => read.camt(currency, &app.gateway.messaging.directory),

@@ -117,12 +117,7 @@ impl Args {
         csv.map(|(csv, to)| to.blame(csv.finish())?.finish()).transpose()?;
         let (closing, from_time, time) =
             (page.closing_balance, light.time(from).await?, light.time(to).await?);
-        let light = if is_closed { &self.source.light_for_the_past()? } else { light };
-        light.time(to).await?;
-        let terms = match light.assets().await?.iter().any(|it| it.terms.is_some()) {
-            true => light.asset_terms(light.account(id).await?.0.standing.asset()).await?,
-            false => None,
-        };
+        let terms = light.terms_since(id, to).await?;
         let fields = json!({
             "asset": terms.map(|it| it.code), "decimals": terms.map(|it| it.decimals),
             "id": id, "from": from, "through": to, "from_time": from_time, "time": time,

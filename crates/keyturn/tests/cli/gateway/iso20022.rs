@@ -471,3 +471,47 @@ fn a_body_that_is_no_message_is_refused_with_no_node() {
     net.stop(&net.all()).unwrap();
     refused(400, "malformed", post(&gateway, "<Document/>"));
 }
+
+#[test]
+fn a_transaction_that_another_payment_under_its_short_bic_rejects_is_cancelled() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
+    ok(gateway.pay(&order("AAAADEFF/TX-1", 7)));
+    assert_eq!(statuses(&gateway, &by_txid()), "RJCT AM05");
+    refused(409, "conflict", gateway.pay(&order("AAAADEFFXXX/TX-1", 100)));
+    assert_eq!(statuses(&gateway, &by_txid().replace(">1</Intr", ">0.07</Intr")), "ACSC");
+    assert_eq!(balance(&sandbox), 993);
+}
+
+#[test]
+fn a_copy_whose_index_has_a_gap_still_answers_the_resend_of_a_paid_transaction() {
+    let (sandbox, net, gateway, _) = with_dated_bank();
+    assert_eq!(statuses(&gateway, &message(&[(1, "1")])), "ACSC");
+    drop(gateway);
+    sandbox.forget_anchors();
+    let pruned = Relay::new(
+        api(&net, 0),
+        "statement|/commits",
+        Fault::Refuse(keyturn_api::ErrorCode::Pruned),
+    );
+    let options =
+        format!("--from bank --currency EUR --directory agents.csv --node {}", pruned.url);
+    let copy = Gateway::start(&sandbox, &options);
+    refused(503, "pruned", post(&copy, &message(&[(2, "1")])));
+    assert_eq!(statuses(&copy, &message(&[(1, "1")])), "ACSC");
+}
+
+#[test]
+fn a_past_statement_is_given_by_a_validator_that_has_restarted_in_a_halt() {
+    let (sandbox, net) = with_bank(&quick(2));
+    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
+    let to = gateway.read("/v1/account")["height"].take();
+    wait_blocks(&net, 0, 2);
+    net.down().unwrap();
+    net.start(&[0]).unwrap();
+    let path = format!("/v1/statement?to={to}");
+    until("it gives its history", || gateway.get(&path).0 == 200);
+    let camt = ok(send(gateway.request(Method::GET, &path).header("Accept", "application/xml")));
+    assert_eq!(texts(&camt, &[r#"Amt Ccy="EUR""#]), "0.00 10.00 10.00");
+    assert_eq!(sandbox.ok(&format!("account statement bank --to {to}"))["closing_balance"], "1000");
+}
