@@ -49,6 +49,10 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A damaged frame head in `sealed/` cost the later epochs](damaged-head-hid-later-epochs.md)
 - [A disk fault under accounts' lattice keys left a node with no remedy that works](damaged-key-stops-a-node.md)
 - [A dated account's retry with another time paid twice](dated-retry-paid-twice.md)
+- [A forked Python child hung in SQLite or in a token's library](forked-child-hung-in-a-library.md)
+- [One flipped bit in Python's index let a dated retry pay twice](python-index-hid-a-flipped-bit.md)
+- [A gateway that was stopped in an outage lost references that it had read](gateway-lost-its-index-in-an-outage.md)
+- [One node that was down failed a dated payment](dead-node-failed-a-dated-payment.md)
 - [The first version of pacs.008 was refused](first-version-of-pacs008-was-refused.md)
 - [A gateway whose account was frozen said that it was ready](frozen-gateway-said-ready.md)
 - [A gap in a gateway's index hid a paid transaction](gap-in-the-index-hid-a-paid-transaction.md)

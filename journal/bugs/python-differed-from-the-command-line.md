@@ -17,4 +17,4 @@
 **Cost.** Before version 5, each call rewrites the record, at 57 bytes for each order that the account has sent.
 
 **What is left.** Python notes no order before its receipt. So if a call is killed, and nodes prune its block before the next call, the wallet stops with
-`pruned` (`test_known_limit_a_wallet_pays_on_though_a_lost_answer_is_pruned`). A server that forks in C skips Python's hook, and can still hang in a token.
+`pruned` (`test_known_limit_a_wallet_pays_on_though_a_lost_answer_is_pruned`).

@@ -51,6 +51,19 @@ if not (child := os.fork()):
     os._exit(not left)
 assert os.waitpid(child, 0)[1] == 0, "it forked while a thread was in the token's library"
 
+inside, leave = threading.Event(), threading.Event()
+work = lambda _: (inside.set(), leave.wait())
+threading.Thread(target=ann._token._use, args=(work,)).start()
+inside.wait()
+if not (child := __import__("ctypes").PyDLL(None).fork()):
+    try:
+        ann._token.find_keys()
+    except Exception as error:
+        os._exit("was forked" not in str(error))
+    os._exit(1)
+leave.set()
+assert os.waitpid(child, 0)[1] == 0, "the child of a fork in C enters the token's library"
+
 rekey = (binary, "account", "rekey", "--without-backup", "ann", "--suite=lattice")
 settings = {"KEYTURN_NETWORK": f"{directory}/net/network.json", "KEYTURN_PASSPHRASE": pin}
 subprocess.run(rekey, env=os.environ | settings, check=True)

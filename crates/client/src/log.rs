@@ -68,6 +68,15 @@ impl Sender {
             || (self.has_logged() && genesis.epochs().of(from) <= last_epoch)
     }
 
+    /// The height of its first order from `from` on, if its floor shows that.
+    pub fn first_order(&self, genesis: &Genesis, from: Height) -> Option<Height> {
+        let floor = self.account.standing.floor()?;
+        let mut firsts = [floor.older, floor.newer]
+            .map(|it| it.height.back(genesis.window_blocks + 1))
+            .into_iter();
+        firsts.find(|&it| it > from && !self.may_have_ordered(genesis, from, it.back(1)))
+    }
+
     /// Whether it is lasting, and has sent nothing under protocol version 5.
     pub fn has_been_silent(&self) -> bool {
         self.floor().is_none() && !self.has_logged()

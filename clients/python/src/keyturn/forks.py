@@ -5,9 +5,13 @@ parent's sockets, so each would read the other's answers.
 """
 
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 from threading import Lock
 from typing import Protocol
 from weakref import WeakSet
+
+from .errors import KeyturnError
 
 
 class Renewable(Protocol):
@@ -36,3 +40,38 @@ def renew_if_forked() -> None:
                 for renewable in list(_renewables):
                     renewable.renew()
                 _renewed_in = process
+
+
+class Gate:
+    """Lets one thread at a time into a library whose own locks a child would inherit.
+
+    A `fork` waits until none is inside. One that C code makes cannot, so its child may be refused.
+    """
+
+    def __init__(self, library: str) -> None:
+        self._library, self._is_inside = library, False
+        register(self)
+        if hasattr(os, "register_at_fork"):
+            os.register_at_fork(before=self._close, after_in_parent=lambda: self._lock.release())
+
+    def renew(self) -> None:
+        self._lock = Lock()
+
+    def _close(self) -> None:
+        renew_if_forked()
+        self._lock.acquire()
+
+    @contextmanager
+    def passing(self) -> Iterator[None]:
+        renew_if_forked()
+        with self._lock:
+            if self._is_inside:
+                raise KeyturnError(
+                    f"this process was forked while another thread was in {self._library}, which "
+                    "could now hang. Start it anew, and have the server fork before its threads pay"
+                )
+            self._is_inside = True
+            try:
+                yield
+            finally:
+                self._is_inside = False

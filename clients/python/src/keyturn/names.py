@@ -6,14 +6,14 @@ The chain forgets each after a window, and would then pay a retry that has anoth
 import logging
 import sqlite3
 from bisect import bisect_left
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import closing
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from threading import Lock
 from typing import TypeVar
 
 from . import forks
+from .checked_map import CheckedMap
 from .clearing import Hold
 from .details import Details
 from .errors import NodeError, Reused, unless_refused
@@ -27,28 +27,19 @@ from .transfers import Outcome, Pay, Unpaid
 T = TypeVar("T")
 
 _log = logging.getLogger("keyturn")
-# SQLite's integers are signed, and a key cannot be null.
-_NO_TIME = -1
-_TABLES = """
-    CREATE TABLE IF NOT EXISTS marks (account BLOB PRIMARY KEY, through INTEGER, hash BLOB);
-    CREATE TABLE IF NOT EXISTS orders (
-        account BLOB, reference BLOB, created INTEGER, has_paid INTEGER,
-        PRIMARY KEY (account, reference, created)
-    ) WITHOUT ROWID;
-"""
+_sqlite = forks.Gate("SQLite")
 
 
 class UsedNames:
-    """An index of verified statements. Threads and processes may share its file."""
+    """An index of verified statements. Threads and processes may share its file.
+
+    It has each order's reference with its `created`, and a reference alone once that has paid.
+    """
 
     def __init__(self, file: Path | None, allows_pruned: bool) -> None:
         self._file, self._allows_pruned = file, allows_pruned
         self._built = set[bytes]()
         """The accounts that it has read to the end. Nobody has accepted a later hole in those."""
-        forks.register(self)
-
-    def renew(self) -> None:
-        self._lock = Lock()
         self._memory: sqlite3.Connection | None = None
 
     def require_unused(self, queries: Queries, account: Account, intents: Sequence[Intent]) -> None:
@@ -56,15 +47,14 @@ class UsedNames:
         if not (checked := [it for it in intents if _can_be_paid_again(it)]):
             return
 
-        def require(db: sqlite3.Connection) -> bool:
+        def require(db: CheckedMap) -> bool:
             if is_whole := _mark(db, account)[0] >= account.height:
                 self._built.add(account.id)
             for intent in checked:
-                query = "SELECT created, has_paid FROM orders WHERE account = ? AND reference = ?"
-                uses = dict(db.execute(query, (account.id, intent.reference)))
-                paid = [created for created, has_paid in uses.items() if has_paid]
-                if paid and _key(intent.details.created_ms) not in uses:
-                    raise _reused(intent, paid[0])
+                name = account.id + intent.reference
+                paid = db.get(name)
+                if paid is not None and db.get(name + _key(intent.details.created_ms)) is None:
+                    raise _reused(intent, paid)
             return is_whole
 
         while not self._use(require):
@@ -119,45 +109,41 @@ class UsedNames:
         self,
         account: Account,
         before: tuple[int, bytes | None],
-        uses: Iterable[tuple[bytes, Details, Outcome]],
+        uses: Sequence[tuple[bytes, Details, Outcome]],
         after: tuple[int, bytes | None],
     ) -> None:
-        rows = [
-            (account.id, reference, _key(details.created_ms), outcome.reason is None)
-            for reference, details, outcome in uses
-        ]
-
-        def add(db: sqlite3.Connection) -> None:
-            db.execute("BEGIN IMMEDIATE")
+        def add(db: CheckedMap) -> None:
+            db.lock()
             if before[0] <= _mark(db, account)[0] < after[0]:
-                db.executemany("INSERT OR IGNORE INTO orders VALUES (?, ?, ?, ?)", rows)
-                db.execute("REPLACE INTO marks VALUES (?, ?, ?)", (account.id, *after))
+                for reference, details, outcome in uses:
+                    name, created = account.id + reference, _key(details.created_ms)
+                    db.put(name + created, b"")
+                    if outcome.reason is None:
+                        db.put(name, created)
+                db.put(account.id, after[0].to_bytes(8) + (after[1] or b""))
 
         self._use(add)
 
-    def _use(self, work: Callable[[sqlite3.Connection], T]) -> T:
+    def _use(self, work: Callable[[CheckedMap], T]) -> T:
         """One transaction. An index whose file fails is built anew in memory."""
-        forks.renew_if_forked()
-        with self._lock:
+        with _sqlite.passing():
             if self._file is not None:
                 try:
                     self._file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
                     with closing(sqlite3.connect(self._file, timeout=60)) as db, db:
-                        db.executescript(_TABLES)
-                        return work(db)
-                except (OSError, sqlite3.Error) as error:
+                        return work(CheckedMap(db))
+                except (OSError, sqlite3.Error, UnicodeError) as error:
                     _log.warning("cannot use the index of references %s: %s", self._file, error)
                     self._file = None
             self._memory = self._memory or sqlite3.connect(":memory:", check_same_thread=False)
             with self._memory as db:
-                db.executescript(_TABLES)
-                return work(db)
+                return work(CheckedMap(db))
 
 
-def _mark(db: sqlite3.Connection, account: Account) -> tuple[int, bytes | None]:
+def _mark(db: CheckedMap, account: Account) -> tuple[int, bytes | None]:
     """The last height that is indexed, and the account's running hash there if that is known."""
-    found = db.execute("SELECT through, hash FROM marks WHERE account = ?", (account.id,))
-    return found.fetchone() or (0, None)
+    mark = db.get(account.id) or b""
+    return int.from_bytes(mark[:8]), mark[8:] or None
 
 
 def _first_to_read(queries: Queries, account: Account, first: int) -> tuple[int, bool]:
@@ -191,8 +177,8 @@ def _first_to_read(queries: Queries, account: Account, first: int) -> tuple[int,
     return start, heard == {queries.nodes.count}
 
 
-def _key(created_ms: int | None) -> int:
-    return _NO_TIME if created_ms is None else created_ms
+def _key(created_ms: int | None) -> bytes:
+    return b"-" if created_ms is None else b"%d" % created_ms
 
 
 def _can_be_paid_again(intent: Intent) -> bool:
@@ -211,9 +197,11 @@ def _may_have_ordered(queries: Queries, account: Account, first: int, last: int 
     return is_earlier or any(it <= last and first <= it + window // 2 for it in starts)
 
 
-def _reused(intent: Intent, created_ms: int) -> Reused:
-    time = datetime.fromtimestamp(0, UTC) + timedelta(milliseconds=created_ms)
-    other = "none" if created_ms == _NO_TIME else time.isoformat(timespec="milliseconds")
+def _reused(intent: Intent, created: bytes) -> Reused:
+    other = "none"
+    if created != _key(None):
+        time = datetime.fromtimestamp(0, UTC) + timedelta(milliseconds=int(created))
+        other = time.isoformat(timespec="milliseconds")
     return Reused(
         "reused",
         f"a payment with another `created`, {other}, has the reference "

@@ -6,7 +6,6 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
-from threading import Lock
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from . import forks
@@ -37,22 +36,11 @@ class _Sessions:
         forks.register(self)
 
     def renew(self) -> None:
-        self.lock = Lock()
         self.open: dict[tuple[str, str], tuple[str, pkcs11.Session]] = {}
         """By module and label, the PIN and the session."""
 
-    def pause(self) -> None:
-        """A child would inherit the locks that another thread holds inside a token's library."""
-        forks.renew_if_forked()
-        self.lock.acquire()
 
-    def resume(self) -> None:
-        self.lock.release()
-
-
-_sessions = _Sessions()
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(before=_sessions.pause, after_in_parent=_sessions.resume)
+_sessions, _library = _Sessions(), forks.Gate("the token's library")
 
 
 class Token:
@@ -117,8 +105,7 @@ class Token:
             from pkcs11 import PKCS11Error
         except ImportError:
             raise self._error("this takes `pip install keyturn[pkcs11]`") from None
-        forks.renew_if_forked()
-        with _sessions.lock:
+        with _library.passing():
             if held := _sessions.open.get(place := (self._module, self._label)):
                 with suppress(PKCS11Error):
                     if held[0] == self._pin:

@@ -181,12 +181,18 @@ impl UsedNames {
 
     /// Reads the statement up to the newest block, and gives that height.
     pub async fn catch_up(&self) -> Result<Height> {
-        self.read_on(&mut *self.shared.reading.lock().await).await
+        let read = self.read_on(&mut *self.shared.reading.lock().await).await;
+        if read.is_err() {
+            self.store_if_due(&mut None).await;
+        }
+        read
     }
 
     /// Stores a run's own payments, which nodes may have pruned before the next run reads them.
     pub async fn keep(&self) -> Result<()> {
         if self.shared.known.lock().mark.is_some() {
+            // In an outage, a reading may not end before the process does.
+            self.store_if_due(&mut None).await;
             let mut stored_at = self.shared.reading.lock().await;
             self.read_on(&mut stored_at).await?;
             self.store_if_due(&mut None).await;
@@ -217,7 +223,15 @@ impl UsedNames {
             };
             let from = mark.map_or(Height::GENESIS, |it| it.through.next());
             let hash = mark.map(|it| it.hash);
-            match self.light.statement_page_after(hash, self.account, from, tip).await {
+            if mark.is_none() && self.jump_to_first_order(&sender, mark).await? {
+                continue;
+            }
+            let page = self.light.statement_page_after(hash, self.account, from, tip).await;
+            let is_pruned = mark.is_some() && page.as_ref().is_err_and(Error::is_pruned);
+            if is_pruned && self.jump_to_first_order(&sender, mark).await? {
+                continue;
+            }
+            match page {
                 Ok(page) if hash.is_some_and(|it| it != page.opening_hash) => self.start_anew(),
                 Err(error) if is_gone(&error) => {
                     let read = |from| self.light.statement_page(self.account, from, tip);
@@ -232,6 +246,24 @@ impl UsedNames {
         }
         self.store_if_due(stored_at).await;
         Ok(tip)
+    }
+
+    /// Goes on from the block of the first order after `mark`, if the floor shows which that is and a node
+    /// has it. The entries before it then do not matter, whoever has pruned them.
+    async fn jump_to_first_order(&self, sender: &Sender, mark: Option<Bookmark>) -> Result<bool> {
+        let from = mark.map_or(Height::GENESIS, |it| it.through.next());
+        let Some(through) = sender.first_order(self.light.genesis(), from) else {
+            return Ok(false);
+        };
+        let body = match self.light.commits(through, true).next().await {
+            Err(error) if error.is_pruned() => return Ok(false),
+            block => block?.1.expect("it was asked for"),
+        };
+        let Some((_, posting)) = body.posting(&self.account) else { return Ok(false) };
+        let entries = Entry::of_account(&self.account, through, &body);
+        self.shared.known.lock().recent.extend(fingerprints(&entries));
+        self.take_in(mark, None, Bookmark { through, hash: posting.entries_hash });
+        Ok(true)
     }
 
     /// Takes in the orders of these blocks. A page of the statement needs the account's entries before
@@ -308,10 +340,13 @@ impl UsedNames {
             }
             (index, known.stored.clone(), Vec::from_iter(known.recent.iter().copied()), mark)
         };
+        let count = new.len();
         let stored = off_thread(move || store(&index, base, new, mark)).await;
         *stored_at = Some(Instant::now());
         let mut known = self.shared.known.lock();
-        if let (Ok(stored), true) = (stored, known.mark == Some(mark)) {
+        if let (Ok(stored), true) =
+            (stored, known.mark == Some(mark) && known.recent.len() == count)
+        {
             (known.mark, known.stored, known.recent) =
                 (Some(stored.mark), Some(stored), HashSet::new());
         }

@@ -15,6 +15,7 @@ use std::process::{Child, Command, Stdio};
 use keyturn::localnet::free_ports;
 use keyturn_gateway::Token;
 use reqwest::{Method, RequestBuilder};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::support::{Sandbox, ask, until};
@@ -43,6 +44,12 @@ impl Gateway {
         });
         gateway.token = Token::text_in(&sandbox.path("token")).unwrap();
         gateway
+    }
+
+    /// Ends it as an operator would.
+    pub fn stop(mut self) {
+        kill_process(Pid::from_child(&self.process), Signal::TERM).unwrap();
+        assert!(self.process.wait().unwrap().success());
     }
 
     /// A request with the token, on a connection of its own.

@@ -200,6 +200,32 @@ fn a_gateway_skips_only_what_was_pruned_at_its_start_and_is_not_ready_with_a_lat
     assert_eq!(gateway.get("/readyz").0, 503);
 }
 
+#[test]
+fn a_node_that_is_down_stops_no_dated_account_whose_payments_another_has() {
+    let (sandbox, net, kept) = paid_long_ago();
+    move_to_a_new_machine(&sandbox);
+    let pruned = Relay::new(api(&net, 0), "/v1", Fault::PrunedBelow(kept - 1));
+    let down = Relay::new(api(&net, 0), "/v1", Fault::Refuse(ErrorCode::Internal));
+    let pay = |name| format!("{} --node {},{}", transfer(&sandbox, name), pruned.url, down.url);
+    sandbox.ok(&pay("B"));
+    sandbox.fails("reused", &pay("A"));
+}
+
+#[test]
+fn a_gateway_that_is_stopped_in_an_outage_keeps_the_references_that_it_has_read() {
+    let (sandbox, net) = with_dated_bank(40);
+    let node = Relay::new(api(&net, 0), "/none", Fault::Hang);
+    let gateway = Gateway::start(&sandbox, &format!("--from bank --node {}", node.url));
+    until("it is ready", || gateway.get("/readyz").0 == 200);
+    let height = ok(gateway.pay(&dated(&sandbox, "A")))["height"].as_u64().unwrap();
+    until("it has read that", || gateway.metric("indexed_height") >= height);
+    drop(node);
+    gateway.stop();
+    wait_blocks(&net, 0, 45);
+    let pruned = Relay::new(api(&net, 0), "/v1", Fault::PrunedBelow(height + 1));
+    sandbox.fails("reused", &format!("{} --node {}", transfer(&sandbox, "A"), pruned.url));
+}
+
 /// The account's state cannot tell that payment from one that another copy made just after its own.
 #[test]
 #[should_panic(expected = "it is stopped")]
