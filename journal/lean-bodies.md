@@ -45,7 +45,7 @@ Where every link has 5 Mbit/s, half of a [burst](bugs/after-a-burst.md#when-ever
 - **Fetching the signatures as fast as new ones come.** A node that has just returned is needed in the next wave. In `predict waves --validators 10 --seconds 60 --accounts lattice`, one run each, the p99 was 1,952 ms with a body every block,
   1,855 with one in four, and 1,519 with none after the first. With 40 validators, a body every block gave 6,720 ms, where the build before had 1,708 in half as many waves.
 - **One body in four blocks.** The same run with 40 validators still gave 4,550 ms, under costs that overcharged bytes. The rate also grew with the load: on 150 machines at 12,000 a second, it added 5 to 15 MB/s to every uplink through the next wave.
-  One empty block, or 3 s without a block, lifted the limit. A node now fetches 512 KiB a block, a tenth as much at that load, so 40 s of missed signatures take about 27 minutes (calculated). Its effect on the waits is not measured.
+  One empty block, or 3 s without a block, lifted the limit. A flat 512 KiB a block was [too slow](bugs/audit-did-not-wait-for-its-node.md), so a node now fetches a quarter of a body a block, and at most 1.5 MiB. At that load, 40 s of missed signatures take about nine minutes (calculated). Its effect on the waits is not measured.
 - **Fetching them during a backlog.** On links of 5 Mbit/s they took two thirds of the bytes, and most of a burst went unanswered. They now wait for it to end, but only for 45 s: in seed 297, two liars kept a node in a backlog for good.
 - **Lean bodies on a node with an archive.** It uploaded the missed epochs without their signatures, and raised an alert until it had mended them. With `discard_last_copy` it did not mend them. Such a node now catches up the slow way, unless no peer has begun to give a body within 2 s. The uploader should wait for the signatures instead.
 - **Telling the executor of every start.** That one more input changed the timing of stories in which nothing is fetched. It is told only of a node that is behind.

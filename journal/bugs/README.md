@@ -14,6 +14,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [The API differed from its page in four ways](api-differs-from-its-page.md)
 - [Operators approved what a lying node described](approval-of-a-liars-description.md)
 - [Readers of old statements use up a node's open files](archive-reads-use-up-files.md)
+- [An audit called history missing that its node was still fetching](audit-did-not-wait-for-its-node.md)
 - [An audit failed a true history](audit-failed-true-history.md)
 - [`audit` and `export` failed in a halt if the node had an `admin` address](audit-in-a-halt.md)
 - [An audit passed data that it had not read, and left out approvers](audit-passed-unread-data.md)
@@ -48,6 +49,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Damage was never mended, though a good copy existed](damage-never-mended.md)
 - [A damaged frame head in `sealed/` cost the later epochs](damaged-head-hid-later-epochs.md)
 - [A disk fault under accounts' lattice keys left a node with no remedy that works](damaged-key-stops-a-node.md)
+- [A damaged log of references was mended at a megabyte in three seconds](damaged-log-mended-slowly.md)
 - [A dated account's retry with another time paid twice](dated-retry-paid-twice.md)
 - [A forked Python child hung in SQLite or in a token's library](forked-child-hung-in-a-library.md)
 - [One flipped bit in Python's index let a dated retry pay twice](python-index-hid-a-flipped-bit.md)
@@ -66,6 +68,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [An atomic list with a redated member was called pruned](redated-list-was-called-pruned.md)
 - [A paid reference was called too old](paid-reference-was-called-too-old.md)
 - [A transaction got RJCT, and an older gateway then paid it](rejection-by-a-short-bic-was-not-final.md)
+- [`restore` called a good last copy useless](restore-refused-unsigned-bodies.md)
 - [A signed order was sent though its reference had paid with another time](signed-order-skipped-the-dated-check.md)
 - [A row of dead leaders halts a live quorum](dead-leaders.md)
 - [A report into a dead pipe removed the note of a transfer](dead-reader-forgot-a-transfer.md)

@@ -234,7 +234,6 @@ async def damaged_old_body(f: Faults) -> None:
         async with f.down("kill", [node]):
             await f.net.damage_the_past(node, f.random)
         await await_rejoin(f.tap)
-        await await_backfill(f.tap, {node: {}})
         await audit(f.tap, node, f.net.directory / GENESIS, "transfers", "mending")
 
 

@@ -13,8 +13,6 @@ from ..record import REJOIN_LIMIT_S, now
 from .tap import Tap
 
 BODIES_AT_ONCE = 10
-# A node that has caught up is documented to wait this long before it fetches signatures.
-SIGNATURES_WAIT_S = 45.0
 
 
 async def await_rejoin(tap: Tap) -> None:
@@ -54,16 +52,6 @@ async def await_backfill(tap: Tap, retention: dict[int, dict[str, Any]]) -> None
         REJOIN_LIMIT_S,
         "every node that keeps all certificates to hold them",
     )
-    await until(
-        lambda: not any(_lacks_signatures(tap, node) for node in whole),
-        SIGNATURES_WAIT_S + REJOIN_LIMIT_S,
-        "every node that keeps all bodies to hold their signatures",
-    )
-
-
-def _lacks_signatures(tap: Tap, node: int) -> bool:
-    status = tap.statuses[node]
-    return not status or any(gap["kind"] == "bodies" for gap in status.get("history_gaps", []))
 
 
 async def audit_to_its_depth(tap: Tap, node: int, genesis: Path, retention: dict[str, Any]) -> None:

@@ -17,6 +17,7 @@ mod replay;
 mod report;
 mod source;
 mod supply;
+mod waiting;
 
 pub use approvals::{ApprovedChange, Approver, Backing, Canceller};
 pub use audit::{Options, audit};

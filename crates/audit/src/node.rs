@@ -9,12 +9,13 @@ use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
 use keyturn_api::{ErrorCode, Health, HistoryKind, STRANDED, Span, Status, paths};
-use keyturn_chain::{Body, Certificate, Genesis, Handover, HeaderRun, Height};
+use keyturn_chain::{Body, Certificate, Genesis, Handover, HeaderRun, Height, Witnesses};
 use keyturn_client::{Error, Node};
 use keyturn_crypto::Hash;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 
+use crate::waiting::Patience;
 use crate::{Depth, Fault, Source, Stream};
 
 /// The certificates or bodies that one request asks for. An answer is read whole, since a stream
@@ -34,6 +35,7 @@ pub struct NodeSource {
     status: Status,
     /// Whether it says that it sees no commits, as one does that is cut off.
     is_stalled: bool,
+    pub(crate) patience: Option<Arc<Patience>>,
 }
 
 #[derive(Debug)]
@@ -159,7 +161,21 @@ impl NodeSource {
         }
         let ready = client.once(client.node.get::<Health>(paths::READY, &()));
         let is_stalled = ready.is_err_and(|error| error.api_code() == Some(ErrorCode::Stalled));
-        Ok(Self { client: client.into(), status, is_stalled })
+        Ok(Self { client: client.into(), status, is_stalled, patience: None })
+    }
+
+    /// Has an audit wait for what the node is still fetching, and `tell` when it does. It gives up if
+    /// nothing comes for twice the timeout, since a busy node puts signatures off for up to 45 s.
+    pub fn waiting(self, tell: fn(String)) -> Self {
+        let patience = Patience::new(self.client.timeout.saturating_mul(2), tell);
+        Self { patience: Some(patience.into()), ..self }
+    }
+
+    /// The last height of each gap of this kind that the node reports now.
+    pub(crate) fn gap_ends(&self, kind: HistoryKind) -> Vec<Height> {
+        let status = self.client.ask(async || self.client.node.status().await);
+        let gaps = status.into_iter().flat_map(|status| status.history_gaps);
+        gaps.filter(|gap| gap.kind == kind).map(|gap| gap.to).collect()
     }
 
     /// The genesis that the node claims.
@@ -252,8 +268,7 @@ impl Source for NodeSource {
     }
 
     fn last_awaited(&self) -> Option<Height> {
-        let gaps = self.status.history_gaps.iter().filter(|gap| gap.kind == HistoryKind::Bodies);
-        gaps.map(|gap| gap.to).max()
+        self.gap_ends(HistoryKind::Bodies).into_iter().max()
     }
 
     /// Every node keeps both for its newest blocks.
@@ -264,6 +279,7 @@ impl Source for NodeSource {
     fn handovers(
         &self,
     ) -> Box<dyn Iterator<Item = (Option<Height>, Result<Handover, Fault>)> + '_> {
+        self.await_history(HistoryKind::Headers, Height::GENESIS);
         Box::new(self.handovers_after(0).map(|handover| (None, handover)))
     }
 
@@ -276,15 +292,30 @@ impl Source for NodeSource {
     }
 
     fn certificates(&self, heights: RangeInclusive<Height>) -> Stream<'_, Certificate> {
-        self.stream(paths::CERTIFICATES, heights)
+        self.awaited((HistoryKind::Certificates, paths::CERTIFICATES), heights, |_| true)
     }
 
     fn bodies(&self, heights: RangeInclusive<Height>) -> Stream<'_, Body> {
+        let is_signed = |body: &Body| !matches!(body.witnesses, Witnesses::Pruned(_));
+        self.awaited((HistoryKind::Bodies, paths::BODIES), heights, is_signed)
+    }
+
+    fn unsigned_bodies(&self, heights: RangeInclusive<Height>) -> Stream<'_, Body> {
         self.stream(paths::BODIES, heights)
     }
 
     fn snapshot(&self, height: Height) -> Stream<'_, Vec<u8>> {
         assert_eq!(height, Height::GENESIS, "it claims no other");
-        self.genesis_accounts()
+        let (mut parts, mut taken) = (self.genesis_accounts(), 0);
+        Box::new(iter::from_fn(move || {
+            let mut part = parts.next();
+            if !matches!(part, Some(Ok(_))) {
+                self.await_history(HistoryKind::GenesisAccounts, height);
+                parts = self.genesis_accounts();
+                part = parts.nth(taken);
+            }
+            taken += 1;
+            part
+        }))
     }
 }

@@ -115,15 +115,12 @@ impl Replay {
         group: Group<'_, Audited>,
     ) -> Result<(), Failure> {
         for (header, audited) in group {
-            let fault = |mismatch| match (&mismatch, source.last_awaited()) {
-                (Mismatch::Pruned, Some(last)) if last >= header.height => {
-                    Fault::missing(format_args!(
-                        "the node lacks its transfers' signatures, and is still fetching history up to \
-                     block {last} from its peers. Audit it again once `history_gaps` in its status \
-                     is empty, or audit another node"
-                    ))
-                }
-                (Mismatch::Pruned, _) => Fault::missing(mismatch),
+            let fault = |mismatch| match &mismatch {
+                Mismatch::Pruned if source.last_awaited() >= Some(header.height) => Fault::missing(
+                    "the node is still fetching its transfers' signatures, and gets none from its \
+                         peers. Audit another node",
+                ),
+                Mismatch::Pruned => Fault::missing(mismatch),
                 _ => Fault::bad(mismatch),
             };
             let execution = audited.and_then(|mut body| {

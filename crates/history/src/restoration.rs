@@ -51,6 +51,8 @@ pub struct Restored {
     pub snapshot: Height,
     /// It has every body from this one on.
     pub bodies_from: Height,
+    /// From this one on, those have their signatures too. Only audits need them.
+    pub signatures_from: Height,
     /// The archive's blocks above `height`. It lacks the handover that ends their epoch.
     pub left_out: u64,
 }
@@ -116,8 +118,8 @@ impl Restoration {
             Piece::Bodies { epoch, .. } => {
                 let first = self.epochs.first_header(epoch).max(self.snapshot.next());
                 let mut needed = first.0..=self.epochs.last(epoch).min(disk.tip).0;
-                if let Some(height) = needed.find(|it| !disk.stock.signed.contains(it)) {
-                    let absent = || format!("the archive lacks block {height} or its signatures");
+                if let Some(height) = needed.find(|it| !disk.stock.bodies.contains(it)) {
+                    let absent = || format!("the archive lacks block {height}");
                     self.lack_of_bodies.get_or_insert(named(cause.unwrap_or_else(absent)));
                 }
             }
@@ -158,9 +160,10 @@ impl Restoration {
         if let Some(hole) = hole {
             return Err(format!("all {hole}"));
         }
-        let bodies_from =
-            disk.stock.bodies.get(&height.0).map_or(height.next(), |it| Height(it.start));
-        Ok(Restored { height, snapshot: self.snapshot, bodies_from, left_out: last.since(height) })
+        let [bodies_from, signatures_from] = [&disk.stock.bodies, &disk.stock.signed]
+            .map(|held| held.get(&height.0).map_or(height.next(), |it| Height(it.start)));
+        let (snapshot, left_out) = (self.snapshot, last.since(height));
+        Ok(Restored { height, snapshot, bodies_from, signatures_from, left_out })
     }
 }
 
@@ -172,7 +175,7 @@ mod tests {
     fn it_falls_back_to_an_earlier_snapshot_and_takes_first_what_a_start_executes() {
         let mut disk = Disk { tip: Height(69), kept_from: Height(20), ..Disk::default() };
         disk.stock.bodies.extend([3..5, 20..70]);
-        disk.stock.signed.insert(46..70);
+        disk.stock.signed.insert(56..70);
         let listed = [0, 25, 45, 65, 75].map(Height).into();
         let mut restoration =
             Restoration::new((Epochs(10), false), (Headers::default(), listed), &disk).unwrap();
@@ -185,14 +188,15 @@ mod tests {
         assert_eq!(pieces[..3], [0, 65, 45].map(Height).map(Piece::Snapshot));
         let bodies = |epoch| Piece::Bodies { epoch, is_kept: epoch > 0 };
         assert_eq!(pieces[3..], [4, 5, 6, 3, 2, 0].map(bodies));
-        let Restored { snapshot, bodies_from, .. } = restoration.end(&disk).unwrap();
-        assert_eq!((snapshot, bodies_from), (Height(45), Height(20)));
+        let Restored { snapshot, bodies_from, signatures_from, .. } =
+            restoration.end(&disk).unwrap();
+        assert_eq!([snapshot, bodies_from, signatures_from], [45, 20, 56].map(Height));
     }
 
     #[test]
     fn a_hole_in_the_headers_is_named_whatever_else_is_lacking() {
         let mut disk = Disk { tip: Height(19), ..Disk::default() };
-        disk.stock.signed.insert(1..10);
+        disk.stock.bodies.insert(1..10);
         for lost in [Piece::Snapshot(Height::GENESIS), Piece::Bodies { epoch: 1, is_kept: true }] {
             let headers = Headers { loss: Some("epoch 2 is absent".into()), ..Headers::default() };
             let mut restoration =

@@ -64,7 +64,9 @@ impl AuditArgs {
         let given = GivenCheckpoints::read(&genesis, &self.genesis, self.checkpoint.as_deref())?;
         let Checkpoints { latest: checkpoint, earlier: earlier_checkpoint } = given.blocks();
         let source: Box<dyn Source> = match (self.node, self.archive) {
-            (Some(url), _) => Box::new(NodeSource::connect(&url, self.patience.timeout)?),
+            (Some(url), _) => {
+                Box::new(NodeSource::connect(&url, self.patience.timeout)?.waiting(progress))
+            }
             (None, location) => {
                 let location = location.expect("the command line names a source");
                 Box::new(ArchiveSource::through(&location, &genesis, checkpoint).code(BAD_INPUT)?)

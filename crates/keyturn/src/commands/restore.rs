@@ -28,10 +28,15 @@ impl Args {
             if self.archive.is_empty() { vec![own.ok_or_else(unnamed)?] } else { self.archive };
         let tell = |what| progress(format_args!("Restoring {what}"));
         let restored = keyturn_node::restore(&home, &copies, &tell).code(BAD_INPUT)?;
-        let Restored { height, snapshot, bodies_from, left_out } = restored;
+        let Restored { height, snapshot, bodies_from, signatures_from, left_out } = restored;
         if left_out > 0 {
             progress(format_args!(
                 "warning: {left_out} later blocks are left out, since the archive lacks the handover after them"
+            ));
+        }
+        if signatures_from > bodies_from {
+            progress(format_args!(
+                "warning: some bodies below height {signatures_from} lack their signatures, which only audits need"
             ));
         }
         let text = format!(

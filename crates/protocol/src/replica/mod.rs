@@ -49,8 +49,8 @@ use keyturn_crypto::{Hash, Keys};
 use keyturn_ledger::Batch;
 use keyturn_mempool::{Ahead, BatchStore, Drafts, Limits, OwnLane, PreVerifying};
 pub use outlook::Outlook;
-pub(crate) use tuning::PROCESSES_ANSWERED;
 pub use tuning::Tuning;
+pub(crate) use tuning::{PROCESSES_ANSWERED, REMIND_BLOCKS};
 
 use self::attendance::RollCall;
 use self::check::Unchecked;

@@ -230,3 +230,15 @@ fn a_lane_carries_no_old_repeat_for_a_peer_and_looks_up_only_a_few() {
     assert_eq!([carried(1, flood), carried(1, new.clone())], [[], []]);
     assert_eq!(carried(2, new.clone()), new);
 }
+
+#[test]
+fn a_spoilt_entry_is_asked_of_a_peer_that_was_last_heard_a_few_blocks_ago() {
+    let mut node = restarted(|disk| {
+        disk.prune_bodies(Height(100));
+        disk.log().spoil(20_000);
+    });
+    node.disk.log().entries(20_000..20_001).unwrap_err();
+    node.link_with(&CHAIN.1, CHAIN.1.extent().headers.back(10), Some);
+    node.run_until(|node| node.disk.log().damaged_segment().is_none());
+    assert_same_log(&node);
+}

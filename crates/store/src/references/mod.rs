@@ -130,7 +130,8 @@ impl ReferenceLog for References {
     }
 
     fn mend(&self, segment: u64, entries: &[LogEntry]) -> io::Result<()> {
-        self.log.mend(segment, entries)
+        // Damage seldom ends with a segment, and the index would find the next only a block later.
+        self.log.mend(segment, entries).map(|()| self.read_back(segment + 1))
     }
 }
 

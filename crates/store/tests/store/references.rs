@@ -223,3 +223,17 @@ fn a_start_reads_no_entry_that_a_run_of_the_index_covers() {
     log.find(&[entry(5).key]).unwrap_err();
     assert_eq!(log.damaged_segment(), Some(0));
 }
+
+#[test]
+fn the_mending_of_one_segment_finds_the_damage_in_the_next() {
+    let (dir, size) = (tempfile::tempdir().unwrap(), 3 * LogSegment::ENTRIES);
+    let log = open(dir.path());
+    log.append(0, &entries(0..size)).and_then(|()| log.sync()).unwrap();
+    let path = dir.path().join("references/entries");
+    fs_err::write(&path, vec![0; fs_err::read(&path).unwrap().len()]).unwrap();
+    log.entries(0..1).unwrap_err();
+    while let Some(segment) = log.damaged_segment() {
+        log.mend(segment, &entries(LogSegment::indexes(segment, size))).unwrap();
+    }
+    assert!(log.entries(0..size).unwrap() == entries(0..size));
+}

@@ -55,13 +55,15 @@ impl Stopped {
     }
 
     /// Even after a power cut.
-    fn assert_has(&self, Restored { height, snapshot, bodies_from, left_out }: Restored) {
+    fn assert_has(&self, restored: Restored) {
+        let Restored { height, snapshot, bodies_from, signatures_from, left_out } = restored;
         let disk = self.disk.backup();
         assert_eq!((disk.extent().headers, left_out), (height, 0));
         assert_eq!((snapshot, bodies_from), (Height::GENESIS, Height(1)));
         let accounts = (0..).map_while(|index| disk.snapshot_part(snapshot, index).unwrap());
         assert!(accounts.eq(NETWORK.accounts.iter().cloned()));
-        assert_eq!(disk.stock().signed.gaps(&(1..height.next().0)).next(), None);
+        assert_eq!(disk.stock().bodies.gaps(&(1..height.next().0)).next(), None);
+        assert_eq!(disk.stock().signed.gaps(&(signatures_from.0..height.next().0)).next(), None);
     }
 }
 
@@ -175,6 +177,7 @@ impl Restores {
             let restored = node.restore(vec![world.archive()]).unwrap();
             assert!(restored.height >= LAST.back(EPOCH_BLOCKS) && node.holds_only(node.history));
             node.assert_has(restored);
+            assert_eq!(restored.signatures_from, Height(1));
             let mut writers = world.nodes.iter().filter(|it| it.history == node.history);
             if node.retention.keep_certificates && writers.any(Node::keeps_certificates) {
                 // The node that keeps them may still wait to upload the last epoch.

@@ -8,6 +8,9 @@ use keyturn_api::frames::FrameReader;
 use keyturn_chain::Body;
 use rustix::process::Signal;
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
 use super::*;
 use crate::history::copy;
 use crate::support::version_4;
@@ -92,7 +95,7 @@ fn an_audit_says_that_a_node_awaits_signatures_and_passes_once_the_peer_with_the
     load_until_unsigned(&sandbox, &net, &paid);
     let audit = format!("{AUDIT} --node {} --to {}", node.url(), height_of(&paid));
     let assert_missing = |words: &str| {
-        let report = sandbox.run(&audit).1;
+        let report = sandbox.run(&format!("{audit} --timeout 5")).1;
         assert_eq!(report["problem"], "missing", "{report}");
         assert!(report["reason"].as_str().unwrap().contains(words), "{report}");
     };
@@ -100,8 +103,7 @@ fn an_audit_says_that_a_node_awaits_signatures_and_passes_once_the_peer_with_the
 
     restart_with(&sandbox, &net, |config| config.retention.signature_blocks = None);
     assert_missing("is still fetching");
-    start_home(&sandbox, &net, "peer");
-    until("the audit passes", || sandbox.run(&audit).0 == 0);
+    passes_once_the_peer_is_back(&sandbox, &net, &audit);
 }
 
 #[test]
@@ -317,4 +319,47 @@ fn a_stream_of_transfers_goes_on_when_its_node_skips_to_a_snapshot() {
     let log = fs::read_to_string(sandbox.path("follower/log")).unwrap();
     let mut fetched = log.lines().filter(|line| line.contains("fetching a snapshot"));
     assert!(fetched.any(|line| !line.contains("height=0")), "it has not skipped: {log}");
+}
+
+#[test]
+fn a_node_is_restored_from_bodies_that_lack_their_signatures() {
+    let sandbox = Sandbox::new();
+    let init = Init { signature_blocks: Some(1), window_blocks: Some(40), ..quick(1) };
+    let net = sandbox.network(&init);
+    let paid = sandbox.ok(&format!("{PAY} rent"));
+    load_until_unsigned(&sandbox, &net, &paid);
+    sandbox.ok(&format!("export --node {} --archive copy", net.node(0).unwrap().url()));
+    new_home(&sandbox, "new", &[net.network.validators[0].p2p.clone()], "");
+    net.down().unwrap();
+    let restored = sandbox.ok("restore --home new --archive copy");
+    assert!(restored["signatures_from"].as_u64() > Some(height_of(&paid).0), "{restored}");
+    let node = start_home(&sandbox, &net, "new").1;
+    await_status(&node, "it needs no peer", |now| restored["height"] == now.height.0);
+}
+
+/// Starts the `peer` only once the `audit` has said that it waits for the node.
+fn passes_once_the_peer_is_back(sandbox: &Sandbox, net: &Localnet, audit: &str) {
+    let mut audit = sandbox.keyturn(audit).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(audit.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|line| line.starts_with("Waiting for the node")), "it did not wait");
+    start_home(sandbox, net, "peer");
+    said.for_each(|line| eprintln!("{line}"));
+    assert!(audit.wait().unwrap().success());
+}
+
+#[test]
+fn an_audit_waits_while_a_node_mends_what_that_audit_has_found_damaged() {
+    for kind in ["bodies", "certificates", "snapshots"] {
+        let sandbox = Sandbox::new();
+        let net = sandbox.network(&Init { keep_certificates: true, ..quick(1) });
+        let peer = follower(&sandbox, &net, "peer", |it| it.retention.keep_certificates = true);
+        await_status(&peer, "it has all", |now| {
+            now.height > Height(30) && now.history_gaps.is_empty()
+        });
+        stop_home(&sandbox, "peer");
+        spoil(&net.home(0).data_dir().join(format!("{kind}/000000000000.{kind}")));
+        let node = net.node(0).unwrap();
+        let audit = format!("audit --genesis net/genesis.json --depth all --node {}", node.url());
+        passes_once_the_peer_is_back(&sandbox, &net, &audit);
+    }
 }

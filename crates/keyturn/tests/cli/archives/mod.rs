@@ -152,6 +152,10 @@ fn load_until_a_snapshot(sandbox: &Sandbox, net: &Localnet) {
         load(sandbox);
         fs::read_dir(&snapshots).unwrap().count() > 1
     });
+    until("it is finished", || {
+        let paths = fs::read_dir(&snapshots).unwrap().map(|it| it.unwrap().path());
+        paths.filter(|it| it.extension().is_some_and(|end| end == "snapshots")).count() > 1
+    });
 }
 
 fn await_pruning(node: &Node, height: Height) -> Status {

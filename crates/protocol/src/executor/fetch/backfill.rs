@@ -5,7 +5,7 @@
 //! It passes over bodies that no peer offers, and takes one without its signatures only where no
 //! peer offers those. Last come the bodies that only its archive needs.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use keyturn_chain::{Height, decode};
@@ -28,7 +28,8 @@ const PAUSE: Duration = Duration::from_millis(20);
 const MAX_DELAY: Duration = Duration::from_secs(45);
 /// See [`Pace`].
 const LONG_BYTES: usize = 1 << 20;
-const BYTES_A_BLOCK: usize = 512 << 10;
+const BLOCKS_A_BODY: usize = 4;
+const BYTES_A_BLOCK: RangeInclusive<usize> = 512 << 10..=3 << 19;
 /// With no block for this long, it waits for none.
 const QUIET: Duration = Duration::from_secs(3);
 /// Pending requests for old bodies.
@@ -51,13 +52,14 @@ pub(super) struct Backfill {
 }
 
 /// When a voter stores the signatures of a long body: just after a block, when consensus needs the
-/// executor least, and at a rate that does not grow with the load. A whole wave of validators does this at
+/// executor least, and once in four blocks, within bounds on the bytes. A whole wave of validators does this at
 /// once, while the next wave is down (journal/lean-bodies.md).
 #[derive(Default)]
 struct Pace {
     height: Height,
     /// What later blocks have yet to make up for, of the last body.
     owed_bytes: usize,
+    bytes_a_block: usize,
     quiet_at: Duration,
 }
 
@@ -67,7 +69,7 @@ impl Pace {
         let is_new = std::mem::replace(&mut self.height, height) < height;
         if is_new {
             // An overloaded chain has an empty block now and then.
-            let left = self.owed_bytes.saturating_sub(BYTES_A_BLOCK);
+            let left = self.owed_bytes.saturating_sub(self.bytes_a_block);
             self.owed_bytes = if is_busy { left } else { left / 2 };
             self.quiet_at = now + QUIET;
         }
@@ -78,6 +80,8 @@ impl Pace {
         let is_due = (is_after_a_block && self.owed_bytes == 0) || is_idle;
         if is_due {
             self.owed_bytes = bytes;
+            self.bytes_a_block =
+                bytes.div_ceil(BLOCKS_A_BODY).clamp(*BYTES_A_BLOCK.start(), *BYTES_A_BLOCK.end());
         }
         is_due
     }
@@ -312,7 +316,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn signatures_come_no_faster_when_blocks_are_larger_and_faster_once_those_are_empty() {
+    fn signatures_keep_up_with_a_quarter_of_the_load_up_to_a_bound_and_come_faster_once_those_are_empty()
+     {
         let mib_in_400_blocks = |mib: usize, is_busy| {
             let mut pace = Pace::default();
             let stores = |height: &u64| {
@@ -321,7 +326,7 @@ mod tests {
             };
             (1..=400).filter(stores).count() * mib
         };
-        assert_eq!([2, 5, 20].map(|mib| mib_in_400_blocks(mib, true)), [200; 3]);
-        assert_eq!(mib_in_400_blocks(20, false), 1340);
+        assert_eq!([2, 5, 12, 24].map(|mib| mib_in_400_blocks(mib, true)), [200, 500, 600, 600]);
+        assert_eq!(mib_in_400_blocks(20, false), 2000);
     }
 }

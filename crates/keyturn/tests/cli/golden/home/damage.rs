@@ -71,7 +71,9 @@ impl Subject {
     }
 
     fn try_all(&self, peer: Option<&Home>) {
-        let paths = files(self.home.dir()).into_keys();
+        // A copy lacks any draft of the record's mark that the kill has left.
+        copy(&self.sandbox, self.home.dir(), &self.sandbox.path("listed"));
+        let paths = files(&self.sandbox.path("listed")).into_keys();
         let cases: Vec<_> = paths.flat_map(|it| Harm::ALL.map(|harm| (it.clone(), harm))).collect();
         assert!(cases.len() > 100);
         let (cases, failures) = (Mutex::new(cases.into_iter().enumerate()), Mutex::new(Vec::new()));

@@ -15,6 +15,7 @@ use self::rebuild::{Rebuild, Step};
 use super::peers::{Peers, Worth};
 use crate::executor::logging::{LogTip, Logging};
 use crate::executor::{AppliedState, Chain, Failure, Stop};
+use crate::replica::REMIND_BLOCKS;
 use crate::sync::Ask;
 
 /// How many segments may be on their way, or wait for an earlier one.
@@ -68,9 +69,10 @@ impl LogFetch {
         let ahead = Vec::from_iter(wanted(&**log, size).take(SEGMENTS_AHEAD));
         fetching.verified.retain(|number, _| ahead.contains(number));
         let mut unseen = ahead.iter().filter(|number| !fetching.verified.contains_key(number));
-        unseen.all(|&number| {
-            peers.ask_once(Ask::LogSegment { number, size }, fetching.target.height)
-        });
+        // A peer that keeps in step seems a little behind, and most likely has what was damaged.
+        let lag = if log.damaged_segment().is_some() { REMIND_BLOCKS } else { 0 };
+        let height = fetching.target.height.back(lag);
+        unseen.all(|&number| peers.ask_once(Ask::LogSegment { number, size }, height));
         fetching.store(number, chain, applied_state, peers)
     }
 
