@@ -478,6 +478,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A `transfer` was paid twice past one note that its user could not open](unreadable-note-paid-twice.md)
 - [A `transfer` was repeated past a note that its user could not read](unreadable-notes-counted-as-none.md)
 - [Nodes that could not write their home all ended at the next handover](unwritable-home-halted-a-handover.md)
+- [`light` missed a fork, and audits named the wrong approver or cause](verifiers-missed-a-fork-and-misnamed-damage.md)
 - [Verifiers passed a fork or damage, and named the wrong approvers](verifiers-passed-what-they-should-not.md)
 - [Release 0.4.0 halted networks of version 4 where 0.3 went on](version-4-lost-its-guards.md)
 - [A node vouched for history that it had lost](vouched-for-a-lost-archive.md)

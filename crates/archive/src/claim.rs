@@ -81,7 +81,7 @@ impl Archive {
         }
         match claimed {
             Some(network) if network == self.network() => Ok(()),
-            Some(_) => refuse(OF_ANOTHER_NETWORK),
+            Some(_) => refuse(format!("{OF_ANOTHER_NETWORK}, unless its {GENESIS} is damaged")),
             None => Err(io::Error::other(format!("{GENESIS} does not read back"))),
         }
     }
@@ -103,8 +103,11 @@ impl Archive {
         if is_marked || (mark == Mark::Left(mark.id()) && self.old_id()? == Some(mark.id())) {
             self.require_traces(lineage, witnesses)?;
             match network {
-                Ok(Some(network)) if network != self.network() => refuse(OF_ANOTHER_NETWORK)?,
-                Ok(Some(_)) => {}
+                Ok(Some(network)) if network == self.network() => {}
+                Ok(Some(_)) => {
+                    self.require_network()?;
+                    self.bucket().ensure(GENESIS, genesis_file(genesis)?)?;
+                }
                 Err(error) if is_cold(&error) => {}
                 _ => self.bucket().ensure(GENESIS, genesis_file(genesis)?)?,
             }
@@ -181,7 +184,7 @@ impl Archive {
 
     /// Fails unless it is an archive of this network. Its genesis file has no checksum, so the objects
     /// have the last word.
-    pub(crate) fn require_network(&self) -> io::Result<()> {
+    pub fn require_network(&self) -> io::Result<()> {
         if if_intact(self.claimed_network())?.flatten() == Some(self.network()) {
             return Ok(());
         }

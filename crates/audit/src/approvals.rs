@@ -46,11 +46,14 @@ pub struct Backing {
 
 impl Backing {
     pub(crate) fn given_in(body: &Body) -> impl Iterator<Item = Self> {
-        body.controls.iter().filter_map(|(control, ruling)| match control.request {
-            Request::Approve(proposal) if *ruling == Ruling::Applied => {
-                Some(Self { proposal, validator: control.validator })
-            }
-            _ => None,
+        let applied = body.controls.iter().filter(|(_, ruling)| *ruling == Ruling::Applied);
+        applied.filter_map(|(control, _)| {
+            let proposal = match &control.request {
+                Request::Approve(proposal) => *proposal,
+                Request::Propose(terms) => terms.id(control.validator, control.sequence),
+                _ => return None,
+            };
+            Some(Self { proposal, validator: control.validator })
         })
     }
 
@@ -149,8 +152,7 @@ impl ApprovedChange {
     pub(crate) fn with_backings(mut self, backings: &BTreeSet<Backing>, from: Height) -> Self {
         for Canceller { validator, operator, weight, may_have_approved } in &mut self.cancellers {
             let validator = *validator;
-            let has_approved = validator == self.proposer
-                || backings.contains(&Backing { proposal: self.proposal, validator });
+            let has_approved = backings.contains(&Backing { proposal: self.proposal, validator });
             *may_have_approved = !has_approved && from > Height(1);
             if has_approved
                 && let Err(at) = self.approvers.binary_search_by_key(&validator, |it| it.validator)

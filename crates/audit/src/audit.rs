@@ -242,7 +242,7 @@ impl Audit<'_> {
             let checked: Vec<_> = numbers.into_par_iter().map(check).collect();
             let mut joined = Vec::new();
             let result = (first..).zip(checked).try_for_each(|(number, epoch)| {
-                self.require_ready(schedule, bad_handover, number)?;
+                self.require_ready(schedule, bad_handover, (number, epoch.is_err()))?;
                 self.join(schedule, number, epoch, &mut joined)
             });
             self.prove(&joined, result)?;
@@ -290,7 +290,7 @@ impl Audit<'_> {
         &self,
         schedule: &Schedule,
         bad_handover: Option<&BadHandover>,
-        epoch: u64,
+        (epoch, has_failed): (u64, bool),
     ) -> Result<(), Failure> {
         let first = schedule.epochs().first_header(epoch);
         let (last, committee) = (self.last.as_ref(), schedule.committee_at(first).hash());
@@ -299,7 +299,10 @@ impl Audit<'_> {
         if next != first {
             return Err(Fault::missing("the headers stop before the end of the epoch").at(at));
         }
-        let is_scheduled = last.is_none_or(|last| last.next_committee == committee);
+        // A range has no verified header before it. An unverified one only words the failure.
+        let before = || self.source.run(epoch.checked_sub(1)?).ok().map(|it| it.next_committee);
+        let named = last.map(|it| it.next_committee).or_else(|| has_failed.then(before)?);
+        let is_scheduled = named.is_none_or(|named| named == committee);
         let is_to_blame =
             |bad: &&BadHandover| bad.first_height.map_or(!is_scheduled, |at| at <= next);
         match bad_handover.filter(is_to_blame) {

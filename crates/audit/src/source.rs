@@ -168,9 +168,15 @@ impl ArchiveSource {
 
 impl Source for ArchiveSource {
     fn network(&self) -> Result<Hash, Fault> {
-        let claimed =
-            self.catalog.archive().claimed_network().map_err(|error| self.fault(error))?;
-        Ok(claimed.unwrap_or(self.catalog.archive().network()))
+        let archive = self.catalog.archive();
+        let claimed = archive.claimed_network().map_err(|error| self.fault(error))?;
+        if claimed.is_some_and(|it| it != archive.network()) && archive.require_network().is_ok() {
+            return Err(Fault::bad(
+                "the archive's genesis.json is damaged, and its other objects are of this network. \
+                 It is only a copy, so delete it or let a node mend it",
+            ));
+        }
+        Ok(claimed.unwrap_or(archive.network()))
     }
 
     /// An empty archive claims epoch 0, so that it is reported as missing and does not pass.

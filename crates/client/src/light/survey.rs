@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
 use keyturn_api::{ErrorCode, Status};
-use keyturn_chain::{Checkpoint, Committee, Header, Height, ValidatorId};
+use keyturn_chain::{Checkpoint, Committee, Header, Height, Trust, ValidatorId};
 use tokio::time::{Duration, Instant, sleep, timeout};
 
+use super::committees::Anchoring;
 use super::{Light, Options, behind};
 use crate::{Error, Node, Result};
 
@@ -130,11 +131,11 @@ impl Light {
             }
             tip => return tip,
         };
-        let (genesis, trust) = (self.genesis().clone(), self.0.first_trust.clone());
-        let options = Options { on_notice: Arc::new(drop), ..Options::default() };
-        let anchoring = self.0.anchoring.without_file();
-        let alone = Self::assemble(genesis, options, vec![node.clone()], trust, anchoring)?;
-        let Ok(theirs) = alone.tip_from(node).await else { return Err(error) };
+        let alone =
+            self.alone(node, self.0.first_trust.clone(), self.0.anchoring.without_file())?;
+        let Ok(theirs) = alone.tip_from(node).await else {
+            return Err(self.fork_below_anchor(node).await.unwrap_or(error));
+        };
         let (own, other) = (self.schedule(), alone.schedule());
         let differs = |theirs: &Arc<Committee>| {
             own.committee(theirs.number).is_some_and(|own| own.hash() != theirs.hash())
@@ -154,6 +155,41 @@ impl Light {
         }
         let rival = "a history that was verified first";
         Err(disagreement(node.url(), &theirs, rival))
+    }
+
+    /// The disagreement, if `node` has a certified history that leaves this one before the remembered
+    /// anchor, and under the suite that is in force. One that leaves it under an earlier suite may be
+    /// a forger's, who must not stop this client.
+    async fn fork_below_anchor(&self, node: &Node) -> Option<Error> {
+        self.remembered_anchor()?;
+        let trust = Trust::new(self.genesis(), self.0.first_trust.checkpoint()).ok()?;
+        let alone = self.alone(node, trust, Anchoring::default()).ok()?;
+        let theirs = alone.tip_from(node).await.ok()?;
+        let own_block =
+            async |height| self.pool().ask(async |any| self.by_path(&any, height).await).await.ok();
+        let top = self.newest()?;
+        let shared = theirs.height.min(top.height);
+        let their_block = match shared == theirs.height {
+            true => theirs,
+            false => self.ancestor_of(node, shared, &theirs).await.ok()?,
+        };
+        if own_block(shared).await? == their_block {
+            return None;
+        }
+        for committee in alone.schedule().committees().iter().rev() {
+            let first = committee.first_height.max(Height(1));
+            if first <= top.height && own_block(first).await?.committee == committee.hash() {
+                let is_in_force = committee.suite == self.schedule().newest().suite;
+                return is_in_force.then(|| disagreement(node.url(), &their_block, REMEMBERED));
+            }
+        }
+        None
+    }
+
+    /// A client of `node` alone.
+    fn alone(&self, node: &Node, trust: Trust, anchoring: Anchoring) -> Result<Self> {
+        let options = Options { on_notice: Arc::new(drop), ..Options::default() };
+        Self::assemble(self.genesis().clone(), options, vec![node.clone()], trust, anchoring)
     }
 
     /// Checks that `older`, which `holder` has, leads to `newest`, which `node` has.

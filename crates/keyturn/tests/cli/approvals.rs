@@ -132,13 +132,22 @@ fn a_late_approval_fails_if_other_keys_have_activated_than_it_names() {
 
 #[test]
 fn an_audit_does_not_credit_an_approval_that_a_replacement_of_keys_has_erased() {
+    assert_no_thief_is_credited(0, 3);
+}
+
+#[test]
+fn an_audit_does_not_take_a_thiefs_proposal_for_its_validators_approval() {
+    assert_no_thief_is_credited(3, 0);
+}
+
+/// One of the two is validator 3, whose keys are then replaced.
+fn assert_no_thief_is_credited(proposer: usize, approver: usize) {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(4));
-    let change = "schedule propose --home net/node0 --suite hybrid --min-ready 0.7";
-    let change = sandbox.ok(change)["proposal"].take();
-    let change = change.as_str().unwrap();
     let ask = |what: &str, nodes| sandbox.ok(&format!("schedule {what} {}", homes(nodes)));
-    ask(&format!("approve --proposal {change}"), 3..4);
+    let change = ask("propose --suite hybrid --min-ready 0.7", proposer..proposer + 1);
+    let change = change["proposal"].as_str().unwrap();
+    ask(&format!("approve --proposal {change}"), approver..approver + 1);
     sandbox.ok("key replace --home net/node3 --out new.json");
     let keys = confirming(&sandbox, "new.json");
     let rescue = ask(&format!("propose --replace-keys new.json {keys}"), 2..3)["proposal"].take();

@@ -122,6 +122,21 @@ fn an_export_fetches_only_the_handovers_that_its_archive_lacks() {
 }
 
 #[test]
+fn the_audit_of_a_range_calls_a_lost_handover_missing() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let hybrid = block_on(net.migrate(Suite::HYBRID, Terms::default())).unwrap();
+    wait_blocks(&net, 0, 35);
+    sandbox.ok(&format!("export --node {} --archive files", net.node(0).unwrap().url()));
+    let paths = fs::read_dir(sandbox.path("files/manifests")).unwrap().map(|it| it.unwrap().path());
+    let handovers = paths.filter(|it| it.extension().is_some_and(|it| it == "handovers"));
+    assert_eq!(handovers.map(|it| fs::remove_file(it).unwrap()).count(), 1);
+    let from = hybrid.0 + 21;
+    let range = format!("{AUDIT} --archive files --from {from} --to {}", from + 5);
+    assert_eq!(verdict(sandbox.run(&range)), json!(["missing", from]));
+}
+
+#[test]
 fn pruned_certificates_are_missing_and_the_other_depths_still_pass() {
     let sandbox = Sandbox::new();
     let url = sandbox.network(&quick(1)).node(0).unwrap().url().to_owned();

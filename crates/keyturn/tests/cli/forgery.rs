@@ -133,6 +133,20 @@ fn a_forged_history_with_its_own_migration_fools_only_unanchored_verifiers() {
 }
 
 #[test]
+fn a_fork_is_reported_though_a_later_committee_of_one_side_is_remembered() {
+    let sandbox = Sandbox::new();
+    let [honest, forged] = fork(&sandbox);
+    let [good, bad] =
+        [&honest, &forged].map(|net| format!("--node {}", net.network.validators[0].api));
+    sandbox.ok(&format!("{PAY} --amount 1 {good}"));
+    sandbox.ok("key rotate --scheme ed25519 --home net/node0");
+    until("the rotation is remembered", || sandbox.ok(&format!("light {good}"))["committee"] == 1);
+    for nodes in [format!("{good} {bad}"), format!("{bad} {good}")] {
+        sandbox.fails("nodes_disagree", &format!("light {nodes}"));
+    }
+}
+
+#[test]
 fn a_fork_under_one_committee_is_reported_and_remembered() {
     let sandbox = Sandbox::new();
     let [honest, forged] = fork(&sandbox);

@@ -113,3 +113,22 @@ fn a_node_of_release_0_3_shares_the_archive_with_an_upgraded_one_and_neither_los
     sandbox.ok(&format!("{AUDIT} --archive history --to {}", height_of(&paid[2])));
     assert!(!sandbox.path("history/damaged").exists());
 }
+
+#[test]
+fn a_flipped_bit_in_the_archives_genesis_is_named_and_mended() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { archive: Some(directory(&sandbox)), ..quick(1) });
+    let node = net.node(0).unwrap();
+    let height = await_status(&node, "it uploads", |now| now.archived >= Some(Height(9))).height;
+    net.down().unwrap();
+    let path = sandbox.path("history/genesis.json");
+    let whole = fs::read_to_string(&path).unwrap();
+    let damaged = whole.replace("\"epoch_blocks\": 10", "\"epoch_blocks\": 11");
+    assert_ne!(damaged, whole);
+    fs::write(&path, damaged).unwrap();
+    let (_, report) = sandbox.run("audit --genesis net/genesis.json --archive history");
+    assert!(report["reason"].to_string().contains("genesis.json is damaged"), "{report}");
+    net.start(&[0]).unwrap();
+    await_status(&node, "it uploads again", |now| now.archived > Some(height + 10));
+    assert_eq!(fs::read_to_string(&path).unwrap(), whole);
+}
