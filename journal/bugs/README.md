@@ -386,6 +386,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A longer run hid a short export of another history](short-export-hid-a-fork.md)
 - [Short halts used up the hold of a long one](short-halts-used-up-the-hold.md)
 - [Signatures were dropped before their upload](signatures-dropped-before-upload.md)
+- [Signers prepared a block that no node had stored](signers-prepared-an-unstored-block.md)
 - [A signer told its operator of keys in its memory, not of its files](signer-answers-from-memory.md)
 - [A signer was not told that its guard had been found out](signer-not-told-of-a-rival.md)
 - [A signer overlooked the loss of its token's files and keys](signer-overlooked-its-token.md)

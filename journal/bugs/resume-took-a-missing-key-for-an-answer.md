@@ -11,3 +11,5 @@
 **Cost.** With an unkeyed member, a script needs `--at` until over a third of the weight votes.
 
 **Test.** `only_a_validator_that_votes_or_is_held_back_counts_as_heard`.
+
+**What is left.** The tester then showed a third way: the fourth validator had moved, and its old machine was up and held back. That proves the same keys as a restored backup and is as strange to the seat, so no node can tell the two apart. Only asking for `--at` whenever another validator does not vote would close it, which breaks every script that follows release 0.4.0's steps for a network that is restored. `known_limit_a_script_resumes_no_node_that_hears_only_an_old_machine_of_another` shows it.

@@ -24,6 +24,10 @@ impl Signatory {
         let member = committee.member(self.validator)?;
         Some(Seat { network: self.schedule.network(), committee: committee.hash(), member })
     }
+
+    fn signs_slowly(&self, height: Height) -> bool {
+        self.seat(height).is_some_and(|it| self.signer.is_slow(&it.member.keys))
+    }
 }
 
 /// A vote or a proposal.
@@ -43,6 +47,11 @@ impl VoteRequest {
         self.warrant
     }
 
+    /// As it does whenever a signer has the keys.
+    pub fn signs_slowly(&self) -> bool {
+        self.by.signs_slowly(self.statement.height)
+    }
+
     /// Only a guard calls this, once its [`verdict`](super::verdict) allows it.
     pub fn sign(&self) -> Result<Vote, MissingKey> {
         let seat = self.by.seat(self.statement.height).expect("a voter is a member");
@@ -58,8 +67,7 @@ pub struct AnswerRequest {
 
 impl AnswerRequest {
     pub fn signs_slowly(&self) -> bool {
-        let seat = self.by.seat(self.report.open_height);
-        seat.is_some_and(|it| self.by.signer.is_slow(&it.member.keys))
+        self.by.signs_slowly(self.report.open_height)
     }
 
     pub fn report(&self) -> &Report {

@@ -236,6 +236,25 @@ fn a_lone_validator_that_is_moved_by_copying_goes_on_once_it_is_resumed() {
 }
 
 #[test]
+#[should_panic(expected = "an old machine passes for its validator")]
+fn known_limit_a_script_resumes_no_node_that_hears_only_an_old_machine_of_another() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(2));
+    net.down().unwrap();
+    crate::history::copy(&sandbox, "net", "old");
+    start_until_voting(&net);
+    wait_blocks(&net, 0, 5);
+    net.down().unwrap();
+    fs::rename(sandbox.path("net"), sandbox.path("present")).unwrap();
+    fs::rename(sandbox.path("old"), sandbox.path("net")).unwrap();
+    net.start(&[0, 1]).unwrap();
+    let is_held = |node| reason(&net, node).is_some_and(|it| it.starts_with("held back"));
+    until("both are held back", || is_held(0) && is_held(1));
+    let (status, _) = sandbox.run("resume --home net/node0");
+    assert_ne!(status, 0, "an old machine passes for its validator");
+}
+
+#[test]
 fn resuming_a_node_that_turns_out_to_need_no_decision_succeeds() {
     survives(|sandbox, net| {
         net.kill(&[3]).unwrap();

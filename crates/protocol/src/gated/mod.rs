@@ -114,6 +114,15 @@ impl Gated {
             log.set_lost(lost)?;
         }
         let mut released = self.drop_outdated_votes();
+        // A signer keeps a vote even if this node then crashes, so its block cannot share the vote's sync.
+        let is_slow = |it: &Waiting| matches!(it, Waiting::Vote(it) if it.request.signs_slowly());
+        if self.waiting.iter().any(is_slow) {
+            let is_content = |it: &mut Record| matches!(it, Record::Block(_) | Record::Batch(..));
+            let contents = Vec::from_iter(self.records.extract_if(.., is_content));
+            if !contents.is_empty() {
+                log.append_and_sync(&contents)?;
+            }
+        }
         let requests = self.waiting.iter().filter_map(|waiting| match waiting {
             Waiting::Vote(Casting { request, .. }) => {
                 Some((request.statement(), request.warrant(), |_: &[Vote]| request.sign()))

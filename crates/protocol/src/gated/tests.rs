@@ -17,11 +17,13 @@ impl Custodian for CountingSigner {
     }
 }
 
-struct NoDisk;
+struct NoDisk {
+    is_full: bool,
+}
 
 impl Log for NoDisk {
     fn append_and_sync(&mut self, _: &[Record]) -> io::Result<()> {
-        Ok(())
+        if self.is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
     fn set_lost(&mut self, _: bool) -> io::Result<()> {
@@ -89,7 +91,7 @@ impl Node {
 
     /// How many signatures each release waits for, as the node's thread works through `waiting`.
     fn signatures(&self, waiting: Vec<Waiting>) -> Vec<usize> {
-        let (mut guard, mut log) = (Guard::new(&Recovered::default()), NoDisk);
+        let (mut guard, mut log) = (Guard::new(&Recovered::default()), NoDisk { is_full: false });
         let (mut next, mut counts) = (Some(Gated { waiting, ..Gated::default() }), Vec::new());
         while let Some(mut gated) = next {
             next = gated.defer_slow_answers();
@@ -122,4 +124,16 @@ fn a_vote_waits_for_none_of_the_heights_that_are_long_decided() {
     let mut node = Node::new();
     let waiting = (1..=50).map(|height| node.skip(height)).collect();
     assert_eq!(node.signatures(waiting), [2]);
+}
+
+#[test]
+fn a_signer_is_asked_for_no_vote_before_the_blocks_contents_are_on_disk() {
+    let mut node = Node::new();
+    let bundle = Bundle { controls: Vec::new(), transfers: Vec::new() };
+    let batch = keyturn_ledger::Batch::new(ValidatorId(0), Height(1), bundle);
+    let records = vec![Record::Batch(Height(1), batch.into())];
+    let gated = Gated { waiting: vec![node.skip(1)], records, ..Gated::default() };
+    let mut guard = Guard::new(&Recovered::default());
+    assert!(gated.persist(&mut guard, &mut NoDisk { is_full: true }).is_err());
+    assert_eq!(node.signer.1.load(Relaxed), 0);
 }
