@@ -52,6 +52,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A damaged log of references was mended at a megabyte in three seconds](damaged-log-mended-slowly.md)
 - [A dated account's retry with another time paid twice](dated-retry-paid-twice.md)
 - [A forked Python child hung in SQLite or in a token's library](forked-child-hung-in-a-library.md)
+- [One caller could make a gateway take 19 GB](one-caller-filled-a-gateways-memory.md)
 - [One flipped bit in Python's index let a dated retry pay twice](python-index-hid-a-flipped-bit.md)
 - [A gateway that was stopped in an outage lost references that it had read](gateway-lost-its-index-in-an-outage.md)
 - [One node that was down failed a dated payment](dead-node-failed-a-dated-payment.md)

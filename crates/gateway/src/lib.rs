@@ -49,6 +49,12 @@ const MAX_READS: usize = 256;
 const MAX_ENDS: usize = 16_384;
 /// Each is held in memory.
 const MAX_STATEMENTS: usize = 4;
+/// Lists of incoming payments that are being read. Further ones wait their turn.
+const MAX_LISTS: usize = 16;
+/// Messages that are being parsed, which takes many times their size. Further ones wait their turn.
+const MAX_PARSED: usize = 4;
+/// The transactions of all open messages. That leaves a third of the teller's room to other payments.
+const MAX_TRANSACTIONS: usize = 2 * keyturn_iso20022::MAX_TRANSACTIONS;
 /// Under the time after which the server closes a silent connection.
 const READ_TIMEOUT: Duration = Duration::from_secs(50);
 /// How long a gateway that is told to stop waits for the payments that it has taken.
@@ -80,7 +86,10 @@ struct App {
     times: Times,
     present: Present,
     reads: Semaphore,
-    statements: Semaphore,
+    statements: Arc<Semaphore>,
+    lists: Semaphore,
+    parsed: Arc<Semaphore>,
+    transactions: Arc<Semaphore>,
     ends: Semaphore,
     open_holds: OpenHolds,
     queued_reads: Semaphore,
@@ -106,7 +115,10 @@ impl Gateway {
             queued_reads: Semaphore::new(MAX_READS),
             signing: Arc::default(),
             reads: Semaphore::new(MAX_READS),
-            statements: Semaphore::new(MAX_STATEMENTS),
+            statements: Semaphore::new(MAX_STATEMENTS).into(),
+            lists: Semaphore::new(MAX_LISTS),
+            parsed: Semaphore::new(MAX_PARSED).into(),
+            transactions: Semaphore::new(MAX_TRANSACTIONS).into(),
         });
         let (account, address) = (app.teller().account(), listener.local_addr()?);
         tracing::info!(%account, %address, tls = tls.is_some(), "serving");

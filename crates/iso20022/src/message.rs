@@ -18,6 +18,11 @@ impl Message {
         }
     }
 
+    /// How many transactions it has.
+    pub fn count(&self) -> usize {
+        self.0.transactions.len()
+    }
+
     /// Why no order may be sent for this message. Its transactions may still have outcomes to report.
     pub fn objection(&self) -> Option<Error> {
         let Scanned { header, transactions, objection, .. } = &self.0;

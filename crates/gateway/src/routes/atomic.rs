@@ -5,7 +5,6 @@ use std::time::Instant;
 
 use axum::Json;
 use axum::extract::State;
-use futures_util::future::try_join_all;
 use keyturn_api::ErrorCode;
 use keyturn_client::{Error, Paid, Record};
 use keyturn_payments::{Found, find};
@@ -32,7 +31,7 @@ pub async fn pay_atomically(
     let requests = AtomicRequest::parse(&body.bytes).map_err(Refusal::malformed)?.payments;
     requests.iter().try_for_each(|it| app.require_not_ahead(it.created))?;
     app.readiness.require_running()?;
-    try_join_all(requests.iter().map(|it| app.require_unused(it))).await?;
+    app.read(app.require_unused(&requests)).await?;
     let list = Vec::from_iter(requests.iter().map(PaymentRequest::payment));
     let texts = Vec::from_iter(requests.iter().map(|it| &it.reference.0));
     let paid = app.pay_list(list.len(), app.teller().pay_atomically_as(&list, &texts)).await?;

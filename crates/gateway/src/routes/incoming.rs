@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use keyturn_chain::{Height, Role};
-use keyturn_client::{Cursor, Error, Incoming, Light};
+use keyturn_client::{Cursor, Error, Incoming};
 use keyturn_serve::extract::Query;
 use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
@@ -57,7 +57,7 @@ pub async fn incoming(
         let keeps_up = start.entries_hash.is_some() && start.next + FEW_BLOCKS > light.height();
         let (mut found, mut more) = match keeps_up && wait >= LONG_WAIT {
             true => (Incoming::none_before(start), false),
-            false => catch_up(light, start, roles).await?,
+            false => catch_up(&app, start, roles).await?,
         };
         let mut pushed = light.follow_entries(found.cursor, roles).caught_up();
         while found.payments.is_empty() && !more && Instant::now() < end {
@@ -67,7 +67,7 @@ pub async fn incoming(
         }
         if found.payments.is_empty() && found.cursor == start && !wait.is_zero() {
             // One node's silence does not show that nothing has come.
-            (found, more) = catch_up(light, start, roles).await?;
+            (found, more) = catch_up(&app, start, roles).await?;
         }
         let payments = found.payments.iter().map(|(entry, time)| Line::new(entry, *time)).collect();
         Ok(Json(IncomingAnswer { payments, cursor: cursor::write(&found.cursor), more }))
@@ -76,8 +76,9 @@ pub async fn incoming(
 }
 
 /// The payments after `cursor`, and whether they end before the newest block.
-async fn catch_up(light: &Light, cursor: Cursor, roles: &[Role]) -> Answer<(Incoming, bool)> {
-    let tip = light.tip().await?.height;
+async fn catch_up(app: &App, cursor: Cursor, roles: &[Role]) -> Answer<(Incoming, bool)> {
+    let (light, tip) = (app.light(), app.light().tip().await?.height);
+    let _turn = app.lists.acquire().await;
     let (mut found, start) = (Incoming::none_before(cursor), Instant::now());
     while found.payments.len() < ENOUGH_PAYMENTS
         && start.elapsed() < ENOUGH_TIME

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::ZonedDateTime;
 use keyturn_api::limits::COMMIT_TIMEOUT;
-use keyturn_chain::{Action, Reference};
+use keyturn_chain::{Action, LogProof, Reference};
 use keyturn_client::{Error, Paid, Record, ReferenceText};
 use keyturn_iso20022::{
     Claim, Currency, Ending, Instruction, MAX_BYTES, Message, Proved, Scheme, Status,
@@ -43,9 +43,7 @@ type Open<'a> = (&'a mut Instruction, &'a mut Option<Record>);
 ))]
 pub async fn transfer(State(app): State<Arc<App>>, body: Payload<MAX_BYTES>) -> Answer {
     app.gateway.messaging.require_directory()?;
-    // The body counts toward the limit on memory for as long as its transactions wait.
-    let read = move || Ok((Message::parse(&body.bytes).map_err(Refusal::malformed)?, body));
-    let (message, _body) = off_thread(read).await?;
+    let (message, _room) = app.parse(body).await?;
     if !app.light().has_log_now().await? {
         return Err(Refusal::new(501, "not_configured", "ISO 20022 needs protocol version 5"));
     }
@@ -79,6 +77,18 @@ fn proved(Record { id, height, outcome }: Record) -> Proved {
 }
 
 impl App {
+    /// The message, and what it counts for toward the limits for as long as its transactions wait.
+    async fn parse(&self, body: Payload<MAX_BYTES>) -> Answer<(Message, impl Send + use<>)> {
+        let (turn, room) = (self.parsed.clone().acquire_owned().await, self.transactions.clone());
+        off_thread(move || {
+            let _turn = turn;
+            let message = Message::parse(&body.bytes).map_err(Refusal::malformed)?;
+            let places = room.try_acquire_many_owned(message.count() as u32);
+            Ok((message, (places.map_err(|_| Refusal::busy("transactions"))?, body)))
+        })
+        .await
+    }
+
     fn plan(&self, message: &Message, currency: &Currency) -> Answer<Vec<Instruction>> {
         let directory = &self.gateway.messaging.directory;
         let scheme = Scheme {
@@ -168,10 +178,12 @@ impl App {
         references.sort_unstable();
         references.dedup();
         let (mut found, account) = (HashMap::new(), self.teller().account());
-        let read = self.light().log_entries(account, &references, |proof| {
-            found.insert(proof.entry.key.reference, Record::logged(&proof.entry));
-        });
-        self.queued_read(async { Ok(read.await?) }).await?;
+        let note =
+            |it: LogProof| _ = found.insert(it.entry.key.reference, Record::logged(&it.entry));
+        // It is boxed, so that it takes no memory while it waits for its turn.
+        let read =
+            async { Ok(Box::pin(self.light().log_entries(account, &references, note)).await?) };
+        self.queued_read(read).await?;
         Ok(found)
     }
 

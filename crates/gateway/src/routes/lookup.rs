@@ -77,7 +77,7 @@ async fn outcome(app: &App, Name(text): &Name, which: Which) -> Answer<(Record, 
     let transaction = match &found {
         Found::Outcome(record, _) if Claim::has(record.outcome) => reference_of_text(text.as_str()),
         Found::Unpaid { .. } if created.is_none() => {
-            app.transaction_named(text).await?.map(|it| it.1)
+            app.transactions_named([text].into_iter()).await?[0].map(|it| it.1)
         }
         _ => None,
     };

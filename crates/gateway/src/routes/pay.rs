@@ -31,7 +31,7 @@ pub async fn pay(
 ) -> Answer<Json<PaymentAnswer>> {
     let request = PaymentRequest::parse(&body.bytes).map_err(Refusal::malformed)?;
     app.require_not_ahead(request.created)?;
-    app.require_unused(&request).await?;
+    app.require_unused(std::slice::from_ref(&request)).await?;
     let mut payment = request.payment();
     if let Some(time) = request.hold {
         let (receiver, amount, blocks) = (request.to, request.amount, app.hold_blocks(time).await?);
@@ -69,21 +69,22 @@ impl App {
     }
 
     /// Refuses what the chain would pay, though the caller has used its reference before.
-    pub(super) async fn require_unused(&self, request: &PaymentRequest) -> Answer<()> {
-        let created = request.created.map(|it| it.0);
-        let text = &request.reference.0;
-        let Some((first, reference)) = Box::pin(self.transaction_named(text)).await? else {
-            return Ok(());
-        };
-        // The log does not show a dated payment's own outcome.
-        let own = async {
-            let (account, search) = (self.teller().account(), &self.gateway.search);
-            Ok(Box::pin(find(self.light(), account, (text, created), search)).await?)
-        };
-        if created.is_some() && matches!(self.queued_read(own).await?, Found::Outcome(..)) {
-            return Ok(());
+    pub(super) async fn require_unused(&self, requests: &[PaymentRequest]) -> Answer<()> {
+        let named =
+            Box::pin(self.transactions_named(requests.iter().map(|it| &it.reference.0))).await?;
+        for (request, named) in requests.iter().zip(named) {
+            let Some((first, reference)) = named else { continue };
+            let name = (&request.reference.0, request.created.map(|it| it.0));
+            // The log does not show a dated payment's own outcome.
+            let own = async {
+                let (account, search) = (self.teller().account(), &self.gateway.search);
+                Ok(Box::pin(find(self.light(), account, name, search)).await?)
+            };
+            if name.1.is_none() || !matches!(self.queued_read(own).await?, Found::Outcome(..)) {
+                return Err(conflict(&Box::pin(self.up_to_date(first)).await?, reference));
+            }
         }
-        Err(conflict(&self.up_to_date(first).await?, reference))
+        Ok(())
     }
 
     /// Refuses a dated account's reference that has been paid with another `created`.

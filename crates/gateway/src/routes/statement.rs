@@ -61,15 +61,20 @@ pub async fn statement(
     headers: HeaderMap,
 ) -> Answer {
     let period = asked.period().map_err(Refusal::malformed)?;
-    let _place = app.statements.try_acquire().map_err(|_| Refusal::busy("statements"))?;
+    let place =
+        app.statements.clone().try_acquire_owned().map_err(|_| Refusal::busy("statements"))?;
     let read =
         app.read(Read::of(app.light(), app.teller().account(), period, asked.partial)).await?;
     let currency = app.gateway.messaging.currency_since(app.light(), read.id, read.part.through);
     let currency = if wants_xml(&headers) { Some(currency.await?) } else { None };
     let app = app.clone();
-    off_thread(move || match &currency {
-        Some(currency) => read.camt(currency, &app.gateway.messaging.directory),
-        None => Ok(Json(read.answer()).into_response()),
+    off_thread(move || {
+        // This thread goes on if its caller leaves.
+        let _place = place;
+        match &currency {
+            Some(currency) => read.camt(currency, &app.gateway.messaging.directory),
+            None => Ok(Json(read.answer()).into_response()),
+        }
     })
     .await
 }

@@ -3,6 +3,7 @@
 mod atomic;
 mod clearing;
 mod copies;
+mod flooding;
 mod holds;
 mod iso20022;
 mod joint;
