@@ -22,7 +22,7 @@ and its first four million openings meet no rule at all.
 
 **What remains.** One account can still use up the common quarter, in about 45 minutes, which costs each node 0.8 to 1.1 GB for good
 (calculated). A bank that is not in genesis then needs a proposal, or an account of genesis to open for it.
-With no fees, the chain cannot tell such a bank from one more account of whoever takes the room. The two sound options above change verdicts, and so need a new protocol version.
+With no fees, the chain cannot tell such a bank from one more account of whoever takes the room. The two sound options above change verdicts, and so need a new protocol version. [Version 6](version-6.md#what-was-left-out) took neither.
 `known_limit_a_bank_that_is_not_in_genesis_can_open_accounts_whatever_others_open` shows it.
 
 **Found on the way.** A block's 1,024 counted rejected openings too, so an account could take them all in every block, for ever and at no

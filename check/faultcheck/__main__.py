@@ -116,7 +116,11 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument("--prune", action="store_true", help="half of the nodes prune")
     run.add_argument("--rounds", type=int, default=1, help="how often each episode is played")
     run.add_argument(
-        "--from-version", type=int, choices=(1, 4, 5), default=5, help="1 rises to 4, and 4 to 5"
+        "--from-version",
+        type=int,
+        choices=(1, 4, 5, 6),
+        default=5,
+        help="1 rises to 4, 4 to 5, 5 to 6",
     )
     run.add_argument("--from-release", type=Path, help="an earlier `keyturn`, to upgrade from")
     run.add_argument("--gateway-rate", type=float, default=6, help="stories a second; 0 for none")

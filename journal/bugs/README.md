@@ -74,6 +74,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A row of dead leaders halts a live quorum](dead-leaders.md)
 - [A report into a dead pipe removed the note of a transfer](dead-reader-forgot-a-transfer.md)
 - [Lines that a dead reader had taken were never sent again](dead-reader-lost-payments.md)
+- [A lost key took force though its node had declined it](declined-keys-took-force.md)
 - [A misnamed column in the directory paid another bank](directory-dropped-a-misnamed-column.md)
 - [An honest lane was shut out while blocks were late](distrusted-lane-shut-out.md)
 - [`payment draft --from wallet/account.json` stopped with `pruned`](draft-ignored-the-wallets-record.md)
@@ -98,6 +99,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A settled long order got `out_of_turn` if its search failed](failed-search-said-out-of-turn.md)
 - [One failed upload left a hole that broke audits, `restore` and look-ups](failed-upload-left-a-hole.md)
 - [One failing name in the store stopped all uploads](failing-name-stopped-all-uploads.md)
+- [A failing proposal held every rotation up](failing-proposal-held-rotations-up.md)
 - [`conflict` and `too_old` were given for payments that had settled, or later did](final-errors-with-no-proof.md)
 - [A flood got another client's transfer handed back, and its test had one client](flood-test-had-one-client.md)
 - [`account follow` lost or repeated lines in a power cut](follow-and-a-power-cut.md)
@@ -114,6 +116,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [The halves of a fork raced for an epoch in their shared archive](fork-halves-share-an-archive.md)
 - [Three more ways to repeat what release 0.1 had paid](former-spellings-paid-again.md)
 - [Full blocks gave one lane no room](full-blocks-starved-a-lane.md)
+- [Full blocks took 25 GB of memory, and the log's rate is anyone's](full-blocks-took-25-gigabytes.md)
 - [On a full disk an order was sent with no note](full-disk-sent-an-unnoted-order.md)
 - [A signer with a full disk voted on, and then served nobody](full-signer-disk-stopped-takeover.md)
 - [A gateway at its limit on open files cut the caller who had waited longest](gateway-cut-its-oldest-caller.md)
@@ -240,6 +243,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [One lost link made each block slower than the last](one-lost-link-slowed-blocks.md)
 - [One node's failure outranked the others' answers](one-node-outranked-the-others.md)
 - [One node's unproved word still decided](one-nodes-word-decided.md)
+- [One party took all holds](one-party-took-all-holds.md)
 - [A burst did harm where only one link is thin](one-thin-link.md)
 - [One epoch that a keeper could not read held up all later pruning](one-unreadable-epoch-held-up-pruning.md)
 - [An output replaced a node's files if they lay behind a link](output-behind-a-link.md)
@@ -430,6 +434,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Changed terms were taken for those that had settled](terms-told-by-their-legs.md)
 - [Twelve tests failed on an overloaded machine](tests-on-an-overloaded-machine.md)
 - [Tests that failed now and then](tests-that-failed-now-and-then.md)
+- [A thief withdrew the approval of its victim's new keys](thief-cancelled-the-replacement.md)
 - [A thief could hold up the replacement of the keys it had stolen](thief-keeps-the-report-out.md)
 - [Overlapping submits in Python shared a turn](three-submits-shared-a-turn.md)
 - [A store that throttled some objects left lasting gaps](throttled-objects-became-gaps.md)

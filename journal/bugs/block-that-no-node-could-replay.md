@@ -15,8 +15,8 @@ Admission refuses a bulk of that shape. It asks settlement's own rule whether an
 
 **A wrong guess.** For the golden block I first tried to pass the account's limit with one bulk. The gate stops that, since it holds each lasting member's place against the room. It takes two bulks, or the block's limit.
 
-**What is left.** A faulty validator, or one on 0.4.0, can still put such bulks into its own lane, and so pass both limits. Only a new protocol version can stop that. A node of 0.4.0 must upgrade to start after such a block.
+**What is left on version 5.** A faulty validator, or one on 0.4.0, can still put such bulks into its own lane, and so pass both limits. [Version 6](../version-6.md) counts a bulk if any member is lasting, as `no_block_passes_the_limit_on_the_log` shows. A node of 0.4.0 must upgrade to start after such a block.
 
 **Tests.** All three failed before the fix.
 `every_block_that_a_leader_makes_is_replayed_redone_and_audited_alike` and `what_admission_calls_fit_gets_an_outcome_alone_and_together_keeps_the_limits` draw dated and lasting members under low limits.
-`the_node_starts_again_with_every_receipt_and_passes_an_audit` starts a home that 0.4.0 had stopped. `known_limit_no_block_passes_the_limit_on_the_log` is expected to fail.
+`the_node_starts_again_with_every_receipt_and_passes_an_audit` starts a home that 0.4.0 had stopped. `known_limit_before_version_6_no_block_passes_the_limit_on_the_log` is expected to fail.

@@ -82,6 +82,10 @@ async def to_version_5(f: Faults) -> None:
         await outlast_a_window(f)
 
 
+async def to_version_6(f: Faults) -> None:
+    await _raise_the_version(f, 6)
+
+
 async def outlast_a_window(f: Faults) -> None:
     await f.blocks(f.tap.genesis.window_blocks + 1)
 

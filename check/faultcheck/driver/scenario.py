@@ -26,11 +26,12 @@ CHANGES: list[list[Episode]] = [
 ]
 
 
-# What a run of version 5 plays first, by the version that it starts at.
+# What a run of version 5 or later plays first, by the version that it starts at.
 UNDER_VERSION_5: list[Episode] = [changes.switch_short_handed, changes.late_repeats]
 OPENINGS: dict[int, list[Episode]] = {
     4: [treasury, changes.to_version_5, *UNDER_VERSION_5],
-    5: [changes.outlast_a_window, *UNDER_VERSION_5],
+    5: [changes.outlast_a_window, *UNDER_VERSION_5, changes.to_version_6],
+    6: [changes.outlast_a_window, *UNDER_VERSION_5],
 }
 BEFORE_VERSION_5 = (changes.to_version_3, changes.to_version_4)
 

@@ -1,9 +1,13 @@
 """Rules about how the next committee accepts its handover, from protocol version 5."""
 
+from collections.abc import Iterator
 from dataclasses import replace
+from itertools import product
 
-from keyturn.controls import Accept, Decline
+from keyturn.committee import Committee, Member
+from keyturn.controls import Accept, Applied, Decline, Register
 from keyturn.errors import require
+from keyturn.keys import Keys
 
 from ..record import NOTICE_S
 from .candidacies import Candidacy, replay
@@ -19,7 +23,7 @@ def follow_the_answers(facts: Facts, tally: Tally) -> None:
     successes = {it.first_height: it for it in candidacies if it.succeeds(facts)}
     for candidacy in successes.values():
         with tally.case(candidacy):
-            _check_takeover(facts, candidacy)
+            check_takeover(facts, candidacy)
     for new in (handover.committee for handover in facts.schedule.handovers):
         old = facts.schedule.committee(new.first_height - 1)
         if old.version >= 5 and new.first_height not in successes:
@@ -50,14 +54,42 @@ def follow_the_answers(facts: Facts, tally: Tally) -> None:
     tally.note = f"{len(successes)} of {len(candidacies)} candidates took over"
 
 
-def _check_takeover(facts: Facts, candidacy: Candidacy) -> None:
-    new = facts.schedule.committee(candidacy.first_height)
+def check_takeover(facts: Facts, candidacy: Candidacy) -> None:
+    old, new = (facts.schedule.committee(candidacy.first_height - back) for back in (1, 0))
+    forms = _with_declined_keys(facts, candidacy, new) if old.version >= 6 else [new]
+    sources = {it.hash: it for it in forms}
     named = {answer.candidate for answer in candidacy.answers.values()}
-    is_in_force = new.first_height == candidacy.first_height and named == {new.hash}
-    require(is_in_force, "it did not take over")
+    is_named = len(named) == 1 and named <= sources.keys()
+    require(is_named and new.first_height == candidacy.first_height, "it did not take over")
     for _, control, word in facts.notices(Accept):
-        if word.candidate == new.hash:
-            control.check_notice(new.keyed[control.validator].keys, facts.genesis.hash)
+        if word.candidate in named:
+            keys = sources[word.candidate].keyed[control.validator].keys
+            control.check_notice(keys, facts.genesis.hash)
+    if old.version >= 6:
+        for node in (candidacy.declined - candidacy.cancellations) & old.keyed.keys():
+            working = {key.scheme: key for key in old.keyed[node].keys.keys}
+            is_kept = all(working.get(key.scheme, key) == key for key in new.keyed[node].keys.keys)
+            require(is_kept, f"validator {node} got a key that it had declined")
+
+
+def _with_declined_keys(facts: Facts, candidacy: Candidacy, new: Committee) -> Iterator[Committee]:
+    """What the candidate for `new` can have been, if members that did not accept lost new keys."""
+    cut_off = candidacy.first_height - facts.genesis.epoch_blocks // 2
+    last = {
+        (control.validator, control.request.key.scheme): control.request.key
+        for height, control in facts.controls
+        if isinstance(control.request, Register)
+        and control.ruling == Applied()
+        and height <= cut_off
+    }
+
+    def forms(member: Member) -> list[Member]:
+        if member.id in candidacy.accepted:
+            return [member]
+        choices = ({key, last.get((member.id, key.scheme), key)} for key in member.keys.keys)
+        return [replace(member, keys=Keys(keys)) for keys in product(*choices)]
+
+    return (replace(new, members=members) for members in product(*map(forms, new.members)))
 
 
 def switch_in_time(facts: Facts, tally: Tally) -> None:

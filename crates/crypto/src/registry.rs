@@ -140,11 +140,12 @@ impl ProtocolVersion {
     pub const V3: Self = Self(3);
     pub const V4: Self = Self(4);
     pub const V5: Self = Self(5);
+    pub const V6: Self = Self(6);
 
     /// The newest version that this binary can run. Each version has the schemes of those before
     /// it, so a build without those of version 2 runs only the first.
     pub fn newest() -> Self {
-        if cfg!(feature = "protocol-2") { Self::V5 } else { Self::FIRST }
+        if cfg!(feature = "protocol-2") { Self::V6 } else { Self::FIRST }
     }
 
     pub fn allows(self, scheme: Scheme) -> bool {

@@ -65,6 +65,21 @@ pub enum Rule {
     ManyOpenings,
     /// A block has twice as many outcomes for its bytes.
     ManyOutcomes,
+
+    /// Keys that a proposal replaces cannot take back its approval.
+    FirmApprovals,
+    /// A member that declines a candidate keeps its working keys.
+    DeclinedKeys,
+    /// Rotations that have failed with a proposal get the next epoch to themselves.
+    LoneRotations,
+    /// No limit on accounts takes force whose quotas would promise more room than is left.
+    HonouredQuotas,
+    /// Half of the holds are kept for accounts that have none, and for those of genesis.
+    ReservedHolds,
+    /// An atomic bulk is held to the limits on the log if any of its members is lasting.
+    BoundedLog,
+    /// A block has only so many outcomes that a window's references fit in memory.
+    BoundedReferences,
 }
 
 impl Rule {
@@ -99,6 +114,13 @@ impl Rule {
             | Self::ManyOpenings
             | Self::ManyOutcomes
             | Self::ProposerTime => ProtocolVersion::V5,
+            Self::FirmApprovals
+            | Self::DeclinedKeys
+            | Self::LoneRotations
+            | Self::HonouredQuotas
+            | Self::ReservedHolds
+            | Self::BoundedLog
+            | Self::BoundedReferences => ProtocolVersion::V6,
         }
     }
 }

@@ -152,6 +152,10 @@ impl Motion {
         }
     }
 
+    pub fn replaces(&self, validator: ValidatorId) -> bool {
+        self.replacement().is_some_and(|new| new.validator == validator)
+    }
+
     /// Whether it only gives new keys. From protocol version 3 such a proposal goes before a
     /// postponed one, and leaves the others open.
     pub fn renews_keys(&self) -> bool {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::control::view::Delay;
 use keyturn_chain::control::{Control, Dropped};
-use keyturn_chain::{Committee, Height, SeatId, ValidatorId};
-use keyturn_crypto::{Hash, Keys};
+use keyturn_chain::{Committee, Height, Member, Roster, SeatId, ValidatorId};
+use keyturn_crypto::{Hash, Keys, Rule};
 
 use crate::Governance;
 use crate::agenda::Slot;
@@ -124,7 +124,8 @@ impl Governance {
             let (ready, needed) =
                 (next.weight_of(tally.ready_for(slot)), slot.needed(next.total_weight()));
             let declined = (ready < needed).then_some(Delay::Declined { ready, needed });
-            if let Some(delay) = self.lost_approval(slot).or(declined) {
+            let refused = self.check_quotas(slot.change()).err().map(Delay::Refused);
+            if let Some(delay) = refused.or(self.lost_approval(slot)).or(declined) {
                 return Some(delay);
             }
         }
@@ -138,23 +139,57 @@ impl Governance {
         let Some(candidacy) = self.candidacy.take() else { return };
         let Some(delay) = self.shortfall(&candidacy) else { return self.adopt(&candidacy) };
         let next_chance = self.epochs.next_open_start(self.height);
+        let retry = self.retry_after(&candidacy.committee, next_chance);
         if let Some(slot) = self.agenda.edit().slot.as_mut().filter(|slot| slot.locked) {
             slot.locked = false;
-            slot.postpone(next_chance, delay);
+            slot.postpone(retry, delay);
             self.close_lapsed(next_chance);
         }
     }
 
+    /// When the proposal behind a `failed` candidate is tried again. From protocol version 6 it leaves an
+    /// epoch to the rotations that have failed with it, unless it would then lapse.
+    fn retry_after(&self, failed: &Committee, next_chance: Height) -> Height {
+        let rotates = |member: &Member| {
+            let mut working = self.kept_keys(member.id).into_iter().flat_map(Keys::iter);
+            working.any(|old| member.keys.get(old.scheme).is_some_and(|new| new != old))
+        };
+        let later = next_chance + self.epochs.0;
+        let gives_way = self.has(Rule::LoneRotations)
+            && self.agenda.locked().is_some_and(|slot| later <= slot.motion.proposal.deadline)
+            && failed.members.iter().any(rotates);
+        if gives_way { later } else { next_chance }
+    }
+
+    /// The candidate without the new keys that their owners have turned from. Such a member keeps its
+    /// working keys, and gets its latest key of a scheme that the suite adds. It has not accepted, so
+    /// the quorum that has is as it was.
+    fn amended(&self, candidacy: &Candidacy) -> Committee {
+        let has_turned = |member: &Member| match candidacy.answer_of(member.id) {
+            Some(answer) => answer == Answer::Declined,
+            None => member.keys.iter().any(|key| self.keys_of(member.id).all(|own| own != key)),
+        };
+        let mut members = candidacy.committee.members.clone();
+        for member in &mut members {
+            let votes_on =
+                self.committee.signer(member.id).is_ok() && candidacy.committee.is_keyed(member);
+            if votes_on && has_turned(member) {
+                member.keys = self.coming_keys(member.id, self.agenda.locked(), |_| false);
+            }
+        }
+        candidacy.committee.with_roster(Roster { members, ..**candidacy.committee })
+    }
+
     /// Makes the candidate the successor, and gives its new seats to the guards that accepted.
     pub(crate) fn adopt(&mut self, candidacy: &Candidacy) {
+        let next = match self.has(Rule::DeclinedKeys) {
+            true => Arc::new(self.amended(candidacy)),
+            false => candidacy.committee.clone(),
+        };
         // What a member that was keyless anyway has claimed since the cut-off is its to keep.
-        let members = candidacy.committee.members.iter().map(|member| member.id);
+        let members = next.members.iter().map(|member| member.id);
         let claimants = members.filter(|id| self.is_keyless(*id)).collect();
-        self.fix_successor(Some(candidacy.committee.clone()), &claimants);
-        self.seats.edit().hand_over(
-            &self.committee,
-            &candidacy.committee,
-            candidacy.accepted_seats(),
-        );
+        self.fix_successor(Some(next.clone()), &claimants);
+        self.seats.edit().hand_over(&self.committee, &next, candidacy.accepted_seats());
     }
 }

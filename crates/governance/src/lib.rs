@@ -40,6 +40,7 @@ use keyturn_chain::{
 use keyturn_crypto::{Hash, Keys, ProtocolVersion, PublicKey, Rule, Scheme};
 pub use late_keys::ErasedClaim;
 pub use leaders::{Leaders, Succession};
+pub use proposals::ReplacedKeys;
 pub use quotas::{Overbooked, Quotas};
 pub use readiness::Reporter;
 pub use seats::Seats;
@@ -59,6 +60,9 @@ pub struct Governance {
     epochs: Epochs,
     /// No snapshot holds it, so it is absent until [`Self::on`].
     origin: Option<Origin>,
+    /// How many accounts the ledger has. It [says so](Self::keep_quotas) before each block is run, so
+    /// neither the encoding nor the digest holds this.
+    accounts: u32,
     height: Height,
     /// The committee of the next height.
     committee: Arc<Committee>,
@@ -118,6 +122,7 @@ impl Governance {
             network: genesis.hash(),
             epochs: genesis.epochs(),
             origin: Some(Origin::of(genesis)),
+            accounts: Origin::of(genesis).accounts,
             height: Height::GENESIS,
             successor: None,
             candidacy: None,
@@ -134,9 +139,9 @@ impl Governance {
         }
     }
 
-    /// Completes a decoded state with what it takes from `genesis`.
-    pub fn on(self, genesis: &Genesis) -> Self {
-        Self { origin: Some(Origin::of(genesis)), ..self }
+    /// Completes a decoded state with what it takes from `genesis`, and the ledger's number of `accounts`.
+    pub fn on(self, genesis: &Genesis, accounts: u32) -> Self {
+        Self { origin: Some(Origin::of(genesis)), accounts, ..self }
     }
 
     /// This state as if `height` had been reached under `committee`, for a generated history.

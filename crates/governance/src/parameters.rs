@@ -102,7 +102,8 @@ impl Governance {
             require(self.upcoming().retired().contains(&scheme), Refusal::NotRetired)?;
             require(Suite::single(scheme).strength() > 0, Refusal::BadParameter)?;
         }
-        require(new != old, Refusal::NoChange)
+        require(new != old, Refusal::NoChange)?;
+        self.check_quotas(change)
     }
 
     /// The policy once `change` has activated.

@@ -10,7 +10,32 @@ use keyturn_crypto::Rule;
 use crate::agenda::{Motion, Slot};
 use crate::{Governance, Judgement, require};
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the proposal replaces these keys, so they cannot take back its approval. Have the other \
+     validators cancel it first"
+)]
+pub struct ReplacedKeys;
+
 impl Governance {
+    /// Whether `request` would take back the approval that `validator` has given to the replacement of its
+    /// keys, and leave that open.
+    ///
+    /// Protocol version 5 lets a thief of those keys stop the replacement so. A node's API refuses it.
+    pub fn withdraws_approval(
+        &self,
+        validator: ValidatorId,
+        request: &Request,
+    ) -> Option<ReplacedKeys> {
+        let Request::Cancel(id) = request else { return None };
+        let motion = self.agenda.live().find(|it| it.id == *id && it.replaces(validator))?;
+        let mut trial = self.clone();
+        trial.cancel(validator, *id).ok()?;
+        let after = trial.agenda.live().find(|it| it.id == *id)?;
+        (self.has(Rule::AcceptedHandovers) && after.approvals != motion.approvals)
+            .then_some(ReplacedKeys)
+    }
+
     pub(crate) fn propose(
         &mut self,
         proposer: ValidatorId,
@@ -57,7 +82,8 @@ impl Governance {
         Ok(if motion.approvals.insert(validator) { Ruling::Applied } else { Ruling::Unchanged })
     }
 
-    /// A cancellation also takes back the validator's approval, as an approval does the reverse.
+    /// A cancellation also takes back the validator's approval, as an approval does the reverse. From
+    /// protocol version 6, one by keys that the proposal replaces does not, since those may be a thief's.
     pub(crate) fn cancel(&mut self, validator: ValidatorId, id: ProposalId) -> Judgement {
         if let Some(ending) = self.agenda.ending(id) {
             return require(ending != Ending::Activated, Refusal::Closed)
@@ -66,9 +92,12 @@ impl Governance {
         // A proposal that has locked in is final, unless it has only fixed a candidate.
         let is_locked = self.agenda.locked().is_some_and(|slot| slot.motion.id == id);
         require(!is_locked || self.candidacy.is_some(), Refusal::LockedIn)?;
+        let is_firm = self.has(Rule::FirmApprovals);
         let agenda = self.agenda.edit();
         let motion = agenda.motion_mut(id).ok_or(Refusal::UnknownProposal)?;
-        motion.approvals.remove(&validator);
+        if !(is_firm && motion.replaces(validator)) {
+            motion.approvals.remove(&validator);
+        }
         if !motion.cancellations.insert(validator) {
             return Ok(Ruling::Unchanged);
         }

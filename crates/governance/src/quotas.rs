@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 
 use keyturn_chain::control::view::QuotasView;
-use keyturn_chain::control::{AccountRules, Change, Request};
+use keyturn_chain::control::{AccountRules, Change, Refusal, Request};
 use keyturn_crypto::Rule;
 
-use crate::Governance;
+use crate::{Governance, require};
 
 /// With more accounts in genesis, several share each quota. That keeps the counts small.
 const MAX_QUOTAS: u32 = 1024;
@@ -60,8 +60,12 @@ impl Governance {
         self.quotas_under(self.account_rules())
     }
 
+    pub fn genesis_accounts(&self) -> u32 {
+        self.origin().accounts
+    }
+
     fn quotas_under(&self, rules: &AccountRules) -> Quotas {
-        let genesis_accounts = self.origin().accounts;
+        let genesis_accounts = self.genesis_accounts();
         let count = genesis_accounts.clamp(1, MAX_QUOTAS);
         let room = rules.max_accounts.saturating_sub(genesis_accounts);
         let each = room / 4 * 3 / count;
@@ -75,18 +79,26 @@ impl Governance {
     }
 
     /// Whether `request` proposes or approves a lower limit, or an end to the list of openers, under which the
-    /// quotas would promise more than the room that the present `accounts` leave.
+    /// quotas would promise more than the room that the present accounts leave.
     ///
-    /// The chain allows that, and its verdicts are for ever. So it is a node's API that refuses it.
-    pub fn overbooks(&self, request: &Request, accounts: u32) -> Option<Overbooked> {
-        let (change, _) = self.put_forward(request)?;
+    /// Before protocol version 6 the chain allows that, so a node's API refuses it.
+    pub fn overbooks(&self, request: &Request) -> Option<Overbooked> {
+        self.overbooking(self.put_forward(request)?.0)
+    }
+
+    pub(crate) fn check_quotas(&self, change: &Change) -> Result<(), Refusal> {
+        let is_refused = self.has(Rule::HonouredQuotas) && self.overbooking(change).is_some();
+        require(!is_refused, Refusal::Overbooked)
+    }
+
+    fn overbooking(&self, change: &Change) -> Option<Overbooked> {
+        let Change::Parameters(_) = change else { return None };
         let (old, new) = (self.account_rules(), self.parameters_after(Some(change)).accounts);
         let tightens = new.max_accounts < old.max_accounts || old.openers.is_some();
-        let is_change = matches!(change, Change::Parameters(_))
-            && (new.max_accounts, &new.openers) != (old.max_accounts, &old.openers);
+        let is_change = (new.max_accounts, &new.openers) != (old.max_accounts, &old.openers);
         let Quotas { count, each, used, .. } = self.quotas_under(&new);
         let promised = each * count - used.values().map(|used| each.min(*used)).sum::<u32>();
-        let room = new.max_accounts.saturating_sub(accounts);
+        let room = new.max_accounts.saturating_sub(self.accounts);
         (is_change && tightens && new.openers.is_none() && promised > room)
             .then_some(Overbooked { promised, room })
     }
@@ -95,8 +107,10 @@ impl Governance {
         self.has(Rule::Parameters) && self.account_rules().openers.is_none()
     }
 
-    /// Takes in what the next block's openings have used, before it is [run](Self::run).
-    pub fn keep_quotas(&mut self, Quotas { used, .. }: Quotas) {
+    /// Takes in what the next block's openings have used, and the `accounts` that they leave, before it is
+    /// [run](Self::run).
+    pub fn keep_quotas(&mut self, Quotas { used, .. }: Quotas, accounts: u32) {
+        self.accounts = accounts;
         if !used.is_empty() && self.quotas_used() != Some(&used) {
             self.set_quotas_used(used);
         }

@@ -254,7 +254,7 @@ impl State {
     pub(crate) fn changes<T: Send>(
         &self,
         Setting { round, clock_ms, controls }: Setting<'_>,
-        Writes { records, used, quotas, supplies, holds, trace }: Writes,
+        Writes { records, used, quotas, account_count, supplies, holds, trace }: Writes,
         beside: impl FnOnce(&accounts::Change) -> T + Send,
     ) -> Results<(Changes, T)> {
         let height = self.height().next();
@@ -273,7 +273,7 @@ impl State {
             parallel::join(used.len(), change_accounts, change_references);
         let holds = self.holds.change(holds);
         let mut governance = self.governance.clone();
-        governance.keep_quotas(quotas);
+        governance.keep_quotas(quotas, account_count);
         let controls = governance.run(round, controls);
         let clock = self.clock.after(self.committee(), height, clock_ms);
         let changes = Changes { accounts, references, log, supplies, holds, governance, clock };

@@ -10,6 +10,8 @@ use crate::{Refusal, State};
 /// The most accounts that a block opens, before and under [`Rule::ManyOpenings`].
 const FEW_OPENINGS: usize = 1024;
 const MANY_OPENINGS: usize = 16_384;
+/// The most references that a window holds under [`Rule::BoundedReferences`], which take 15.6 GB.
+const MOST_REFERENCES: u64 = 400_000_000;
 
 /// The most that the block of the open height holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -52,9 +54,12 @@ impl State {
 
 /// A member of a bulk takes 56 bytes in a batch but several times that in a body, and holds a reference
 /// for a window. So it counts for more of `max_block_bytes`.
-fn max_outcomes(version: ProtocolVersion, max_block_bytes: u32) -> usize {
+fn max_outcomes(version: ProtocolVersion, max_block_bytes: u32, window_blocks: u64) -> usize {
     let bytes_an_outcome = if version.has(Rule::ManyOutcomes) { 128 } else { 256 };
-    max_block_bytes as usize / bytes_an_outcome
+    let by_size = max_block_bytes as usize / bytes_an_outcome;
+    // No window is so long that a block loses room for its openings, or its expiries.
+    let by_window = MANY_OPENINGS.max((MOST_REFERENCES / window_blocks) as usize);
+    if version.has(Rule::BoundedReferences) { by_size.min(by_window) } else { by_size }
 }
 
 fn max_openings(version: ProtocolVersion) -> usize {
@@ -107,7 +112,7 @@ impl<'a> Rules<'a> {
             if version.has(Rule::Parameters) { governance.account_rules() } else { &UNLIMITED };
         let (max_outcomes, max_openings) = if version.has(Rule::BoundedBlocks) {
             let block_bytes = governance.block_settings().max_block_bytes;
-            (max_outcomes(version, block_bytes), max_openings(version))
+            (max_outcomes(version, block_bytes, window_blocks), max_openings(version))
         } else {
             (usize::MAX, usize::MAX)
         };
@@ -144,7 +149,7 @@ impl<'a> Rules<'a> {
     }
 
     /// Whether a block has room for `count` members that it must take together. `log_room` is what their
-    /// sender has left, if the first of them is lasting. All then count toward the log, and otherwise none.
+    /// sender has left, if they count toward the log. Either all do, or none.
     #[inline]
     pub fn has_room(&self, filled: Filled, count: usize, log_room: Option<u32>) -> bool {
         let fits_the_log = |room| filled.logged + count <= self.max_logged && count as u32 <= room;

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use keyturn_chain::control::Request;
 use keyturn_chain::{
     Account, AccountId, AccountProof, Amount, Committee, Epochs, Genesis, Height, Reference,
     StateSummary,
 };
 use keyturn_crypto::{Hash, Keys};
-use keyturn_governance::{Governance, Leaders, Overbooked};
+use keyturn_governance::{Governance, Leaders};
 
 use crate::accounts::Accounts;
 use crate::clock::Clock;
@@ -67,7 +66,7 @@ impl State {
         governance: Governance,
         clock: Clock,
     ) -> Self {
-        let governance = governance.on(genesis);
+        let governance = governance.on(genesis, accounts.records.len());
         let summary =
             summarize(height, (&accounts, &holds), &references, log.as_ref(), &governance, &clock);
         let (network, window_blocks) = (genesis.hash(), genesis.window_blocks);
@@ -149,11 +148,6 @@ impl State {
     /// The transfer that used `reference`, for as long as that is held.
     pub fn find(&self, sender: &AccountId, reference: &Reference) -> Option<Place> {
         self.references.find(&self.log_key(sender, reference)?)
-    }
-
-    /// Whether `request` proposes or approves quotas for which the present accounts leave no room.
-    pub fn overbooks(&self, request: &Request) -> Option<Overbooked> {
-        self.governance.overbooks(request, self.accounts.records.len())
     }
 }
 

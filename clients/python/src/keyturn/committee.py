@@ -10,7 +10,7 @@ from .hashing import digest
 from .keys import Keys, Suite, rises
 from .schemes import find_scheme
 
-KNOWN_VERSIONS = (1, 2, 3, 4, 5)
+KNOWN_VERSIONS = (1, 2, 3, 4, 5, 6)
 BLOCK_RANGES = {"block_ms": (20, 60_000), "max_block_bytes": (2**20, 2**26)}
 MAX_MEMBERS = 1024
 MAX_WEIGHT = 2**40

@@ -117,6 +117,8 @@ pub enum Refusal {
     NotRetired,
     #[error("the suite has a scheme that signs too slowly for votes, and is only for accounts")]
     SlowScheme,
+    #[error("the quotas of that limit on accounts would promise more room than is left")]
+    Overbooked,
 }
 
 /// Why a control message has no outcome and changes nothing.
@@ -159,8 +161,9 @@ mod tests {
 
     #[test]
     fn refusals_keep_the_tags_of_the_specification() {
-        use super::Refusal::{BadAsset, SlowScheme, TooLargeAStep, TooLittleWeight};
-        let tags = crate::encode(&[TooLargeAStep, TooLittleWeight, BadAsset, SlowScheme]);
-        assert_eq!(tags, [26, 27, 28, 34]);
+        use super::Refusal::{BadAsset, Overbooked, SlowScheme, TooLargeAStep, TooLittleWeight};
+        let tags =
+            crate::encode(&[TooLargeAStep, TooLittleWeight, BadAsset, SlowScheme, Overbooked]);
+        assert_eq!(tags, [26, 27, 28, 34, 35]);
     }
 }

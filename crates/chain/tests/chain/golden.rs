@@ -156,4 +156,5 @@ fn cases_recorded_from_a_network_get_their_verdicts() {
     check_folder("recorded-3");
     check_folder("recorded-4");
     check_folder("recorded-hash-based");
+    check_folder("recorded-6");
 }

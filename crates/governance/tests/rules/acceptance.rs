@@ -22,25 +22,25 @@ fn chain(epoch_blocks: u64) -> Chain {
 
 impl Chain {
     /// Passes `proposal`, and runs until its cut-off has made a candidate.
-    fn nominate(&mut self, proposal: Proposal) -> (ProposalId, u64) {
+    pub fn nominate(&mut self, proposal: Proposal) -> (ProposalId, u64) {
         let (activation, id) = (proposal.activation, self.pass(proposal));
         self.run_until(self.genesis.epochs().cut_off_for(activation).0);
         assert_eq!(self.view().candidate.unwrap().first_height, activation);
         (id, activation.0)
     }
 
-    fn nominate_hybrid(&mut self, min_ready: Share) -> (ProposalId, u64) {
+    pub fn nominate_hybrid(&mut self, min_ready: Share) -> (ProposalId, u64) {
         self.register(0..10, ML_DSA_65);
         self.nominate(Proposal { min_ready, ..self.terms(HYBRID) })
     }
 
-    fn lose_lattice_keys(&mut self, nodes: Range<usize>) {
+    pub fn lose_lattice_keys(&mut self, nodes: Range<usize>) {
         for node in &mut self.nodes[nodes] {
             node.keyring.0.retain(|key| key.public().scheme != ML_DSA_65);
         }
     }
 
-    fn set_up(&mut self, nodes: Range<usize>, up: bool) {
+    pub fn set_up(&mut self, nodes: Range<usize>, up: bool) {
         self.nodes[nodes].iter_mut().for_each(|node| node.up = up);
     }
 

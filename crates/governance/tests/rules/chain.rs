@@ -225,8 +225,9 @@ impl Chain {
         let reports = self.reports();
         let reports = std::mem::replace(&mut self.in_transit, reports);
         let old = self.governance.committee().hash();
-        let mut restored =
-            decode::<Governance>(&encode(&self.governance)).unwrap().on(&self.genesis);
+        let mut restored = decode::<Governance>(&encode(&self.governance))
+            .unwrap()
+            .on(&self.genesis, self.governance.genesis_accounts());
         let body = self.governance.run(Round(0), controls.iter().chain(&reports));
         assert_eq!(restored.run(Round(0), body.iter().map(|(control, _)| control)), body);
         assert_eq!(restored.digest(), self.governance.digest());

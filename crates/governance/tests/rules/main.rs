@@ -19,3 +19,4 @@ mod retirement;
 mod seats;
 mod stolen_keys;
 mod version_4;
+mod version_6;

@@ -5,7 +5,7 @@ use keyturn_chain::control::view::{
     GovernanceView, KeyState, KeyView, PendingView, Stage, ValidatorView,
 };
 use keyturn_chain::control::{Refusal, Replacement};
-use keyturn_crypto::{Keyring, PublicKey, Scheme, Signer, Suite};
+use keyturn_crypto::{Keyring, PublicKey, Rule, Scheme, Signer, Suite};
 use keyturn_node::home::KeyFile;
 use keyturn_store::KnownKeys;
 
@@ -95,15 +95,16 @@ impl OperatorClient {
         sent
     }
 
-    /// Fails if the pending proposal would erase the key that was registered by the height `since`.
-    /// A registration
-    /// is still worth making then, since it counts if that proposal is postponed or cancelled.
+    /// Fails if the pending proposal would erase the key that was registered by the height `since`, or a
+    /// lost one would take force. A registration is still worth making then, since it counts if that
+    /// change is postponed or cancelled.
     pub async fn require_to_last(&self, file: &KeyFile, since: Height) -> Result<()> {
         let view = self.link.watch(|view| Ok((view.height >= since).then(|| view.clone()))).await?;
         let own = self.standing(&view)?;
         if own.state_of(file.secret.public()).is_none() {
             return Err(failure(REFUSED, NOT_REGISTERED));
         }
+        self.require_scheduled_key(&view, own, file.secret.public().scheme)?;
         let Some(pending) = view.pending.as_ref().filter(|it| erases_keys(&view, it, own)) else {
             return Ok(());
         };
@@ -111,6 +112,27 @@ impl OperatorClient {
             "the key is registered, but the proposal {} erases it if it activates at height {}. Have \
              it cancelled, or else ask for a grant of new keys afterwards",
             pending.terms.proposal, pending.terms.activation_height
+        );
+        Err(failure(REFUSED, cause))
+    }
+
+    /// Fails if a lost key of `scheme` is scheduled, and no decline or registration can keep it out.
+    fn require_scheduled_key(
+        &self,
+        view: &GovernanceView,
+        own: &ValidatorView,
+        scheme: Scheme,
+    ) -> Result<()> {
+        let files = self.files(scheme)?;
+        let is_lost = |key: &KeyView| {
+            (key.scheme, key.state) == (scheme, KeyState::Scheduled) && is_missing(key, &files)
+        };
+        if (own.keyed && view.version.has(Rule::DeclinedKeys)) || !own.keys.iter().any(is_lost) {
+            return Ok(());
+        }
+        let cause = format!(
+            "the next committee has a key of {scheme} that this home lacks, and no other can take its \
+             place. Put its file back, or ask for new keys with `key replace`"
         );
         Err(failure(REFUSED, cause))
     }
@@ -187,10 +209,7 @@ impl OperatorClient {
     fn generate(&self, view: &GovernanceView, scheme: Scheme) -> Result<KeyFile> {
         // A damaged file is no reason to make no new key.
         let files = self.keys.list().unwrap_or_default();
-        let is_lost = |key: &KeyView| {
-            key.scheme == scheme
-                && files.iter().all(|file| file.secret.public().fingerprint() != key.fingerprint)
-        };
+        let is_lost = |key: &KeyView| key.scheme == scheme && is_missing(key, &files);
         // The chain lists no keys of a validator that missed a migration, so any may be lost.
         let listed = &self.standing(view)?.keys;
         let has_lost = listed.is_empty() || listed.iter().any(is_lost);
@@ -224,6 +243,10 @@ impl OperatorClient {
     pub(super) fn registration(&self, view: &GovernanceView, key: &PublicKey) -> Option<KeyState> {
         view.validator(self.validator)?.state_of(key).filter(|state| *state != KeyState::Proposed)
     }
+}
+
+fn is_missing(key: &KeyView, files: &[KeyFile]) -> bool {
+    files.iter().all(|file| file.secret.public().fingerprint() != key.fingerprint)
 }
 
 /// Whether the committee that `pending` plans has no keys for `own`, and no registration can mend that.

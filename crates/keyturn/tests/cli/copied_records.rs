@@ -6,9 +6,7 @@ use keyturn::localnet::Localnet;
 
 use crate::full_disk::with_own_mounts;
 use crate::signer::succeed;
-use crate::support::{
-    Sandbox, height, quick, reason, start_until_voting, until, version_4, wait_blocks,
-};
+use crate::support::{Sandbox, height, quick, reason, start_until_voting, until, wait_blocks};
 
 fn shell(sandbox: &Sandbox, script: &str) {
     let mut command = sandbox.command("sh");
@@ -142,13 +140,23 @@ fn a_disk_that_cannot_tell_copies_is_refused_and_a_record_that_leaves_it_is_a_co
 
 /// Release 0.3 opens every directory whose fence has the format of one on version 4.
 #[test]
+#[cfg(feature = "protocol-2")]
 #[should_panic(expected = "release 0.3 would open it")]
 fn known_limit_a_directory_on_version_5_stops_release_0_3_before_it_rewrites_the_record() {
-    let [before, after] = [version_4(quick(1)), quick(1)].map(|init| {
-        let sandbox = Sandbox::new();
-        let data = sandbox.network(&init).home(0).data_dir();
-        // Its magic, kind and format version.
-        fs::read(data.join("sealed/999999999999.sealed")).unwrap()[..14].to_vec()
-    });
+    let [before, after] = [4, 5].map(fence_in);
     assert!(before != after, "release 0.3 would open it");
+}
+
+#[test]
+#[cfg(feature = "protocol-2")]
+fn a_directory_on_version_6_stops_earlier_releases_before_they_rewrite_the_record() {
+    assert_eq!([5, 6].map(fence_in), [2, 3]);
+}
+
+/// The format version of a data directory whose network was founded on this protocol `version`.
+#[cfg(feature = "protocol-2")]
+fn fence_in(version: u16) -> u8 {
+    let sandbox = Sandbox::new();
+    let data = sandbox.network(&crate::support::at_version(version, quick(1))).home(0).data_dir();
+    fs::read(data.join("sealed/999999999999.sealed")).unwrap()[12]
 }

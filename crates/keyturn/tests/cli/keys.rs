@@ -160,3 +160,18 @@ fn a_late_key_that_the_pending_proposal_erases_is_no_success() {
     assert_eq!(get(&net, 0, "/v1/schedule")["validators"][3]["keys"], json!([]));
     assert_eq!(status, 1, "{said}");
 }
+
+#[test]
+#[cfg(feature = "protocol-2")]
+fn a_registration_is_no_success_if_a_lost_key_takes_force_all_the_same() {
+    for (version, status) in [(5, 1), (6, 0)] {
+        let sandbox = Sandbox::new();
+        let init = Init { epoch_blocks: Some(300), ..quick(1) };
+        let net = sandbox.network(&crate::support::at_version(version, init));
+        sandbox.ok("key rotate --home net/node0 --scheme ed25519");
+        until("the cut-off", || !get(&net, 0, "/v1/schedule")["candidate"].is_null());
+        fs::remove_file(sandbox.path("net/node0/keys/ed25519.1.key")).unwrap();
+        let (found, said) = sandbox.run("key register --home net/node0 --scheme ed25519");
+        assert_eq!(found, status, "{said}");
+    }
+}

@@ -13,8 +13,8 @@ impl Simulation {
     pub(super) fn draw_way_out(&mut self, seed: Seed) {
         let (mut rng, goals) = (SimRng::new(Seed(!seed.0)).fork(), &self.agenda.goals);
         let last_suite = goals.iter().rfind(|goal| matches!(goal, Goal::Suite(_)));
-        let has_version = self.genesis.version == ProtocolVersion::V5
-            || goals.contains(&Goal::Version(ProtocolVersion::V5));
+        let has_version = self.genesis.version >= ProtocolVersion::V5
+            || goals.iter().any(|goal| goal.reaches(ProtocolVersion::V5));
         if has_version
             && last_suite == Some(&Goal::Suite(Suite::LATTICE))
             && self.setup.schemes != Schemes::Real

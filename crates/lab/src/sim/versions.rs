@@ -1,4 +1,4 @@
-//! What a seeded run has of protocol versions 3 to 5.
+//! What a seeded run has of protocol versions 3 to 6.
 //!
 //! These draws come from streams of their own, so they change nothing else that a seed decides
 //! before it starts.
@@ -22,6 +22,7 @@ pub fn draw_later_genesis(seed: Seed) -> ProtocolVersion {
     let version = match SimRng::new(seed).fork().fork().index(10) {
         0..3 => ProtocolVersion::V3,
         3..7 => ProtocolVersion::V4,
+        7..9 => ProtocolVersion::V5,
         _ => ProtocolVersion::newest(),
     };
     version.min(ProtocolVersion::newest())
@@ -65,8 +66,8 @@ impl Simulation {
     /// Gives most runs a gateway, and some a clearing house or a while with tight limits on the log.
     fn draw_version_5(&mut self) {
         let (goals, rng) = (&mut self.agenda.goals, &mut self.clients.rng);
-        let raise = goals.iter().position(|goal| *goal == Goal::Version(ProtocolVersion::V5));
-        let arrives = raise.is_some() || self.genesis.version == ProtocolVersion::V5;
+        let raise = goals.iter().position(|goal| goal.reaches(ProtocolVersion::V5));
+        let arrives = raise.is_some() || self.genesis.version >= ProtocolVersion::V5;
         if arrives && rng.percent(12) {
             let tight = LastingLimits {
                 per_second: rng.one_of([3, 9, 100]),

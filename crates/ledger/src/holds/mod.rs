@@ -1,6 +1,7 @@
 //! The open holds (journal/clearing-ledger.md).
 
 mod pending;
+mod room;
 mod slots;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,6 +11,7 @@ use hashbrown::hash_map::Entry;
 use keyturn_chain::{AccountId, Height, Hold, HoldProof, Reference, StateSummary, TransferId};
 use keyturn_crypto::Hash;
 pub(crate) use pending::Pending;
+pub(crate) use room::Room;
 pub(crate) use slots::{Page, SlotChunks, Slots};
 
 use crate::State;

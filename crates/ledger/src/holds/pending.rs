@@ -5,13 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hashbrown::HashMap;
 use keyturn_chain::{AccountId, Height, Hold, Reference};
 
-use super::Holds;
-
-/// The most holds that are open at once.
-const MAX_OPEN: u32 = 1 << 20;
-/// An account gets another hold only while the room that is left is more than this many times its own.
-/// So a busy one can have many, and it takes as many accounts as there are slots to shut a newcomer out.
-const ROOM_A_HOLD: u32 = 8;
+use super::{Holds, Room};
 
 pub struct Pending<'a> {
     before: &'a Holds,
@@ -40,8 +34,8 @@ impl<'a> Pending<'a> {
         hold.filter(|hold| hold.pledge.name() == name).map(|hold| (slot, hold.clone()))
     }
 
-    pub fn has_room_for(&mut self, sender: AccountId) -> bool {
-        ROOM_A_HOLD * *self.count_of(sender) + self.open < MAX_OPEN
+    pub fn has_room_for(&mut self, sender: AccountId, room: Room) -> bool {
+        room.allows(*self.count_of(sender), self.open)
     }
 
     /// Puts `hold` in the first empty slot.

@@ -1,10 +1,11 @@
 //! Making holds, and the three ways in which one ends.
 
 use keyturn_chain::{Amount, Hold, Outcome, Pledge, Reason, Role, Transfer};
-use keyturn_crypto::Hash;
+use keyturn_crypto::{Hash, Rule};
 
 use super::members::Member;
 use super::settlement::{Decision, Settlement, require};
+use crate::holds::Room;
 
 const MAX_EXPIRIES: usize = 4096;
 
@@ -25,7 +26,11 @@ impl Settlement<'_> {
         let lives = 1..=Hold::max_blocks(self.rules.window_blocks);
         require(lives.contains(&until.since(self.rules.height)), Reason::BadDuration)?;
         require(self.holds.find(pledge.name()).is_none(), Reason::HoldExists)?;
-        require(self.holds.has_room_for(pledge.sender), Reason::TooManyHolds)?;
+        let room = match self.rules.has(Rule::ReservedHolds) {
+            true => Room::reserved(member.cleared.held.sender, self.governance.genesis_accounts()),
+            false => Room::Common,
+        };
+        require(self.holds.has_room_for(pledge.sender, room), Reason::TooManyHolds)?;
         self.debit(member.sender, Role::Reserver, pledge.amount)?;
         self.held(member.sender).0 += pledge.amount.0;
         self.note(receiver, Role::Creditor);

@@ -69,6 +69,7 @@ pub struct Writes {
     /// The references that are used, in order.
     pub used: Vec<LogKey>,
     pub quotas: Quotas,
+    pub account_count: u32,
     pub supplies: Vec<Amount>,
     /// The slots of holds that have changed.
     pub holds: BTreeMap<u32, Option<Hold>>,
@@ -102,6 +103,7 @@ impl State {
         let expired = Vec::from_iter(Order::ids(expired.clone()).zip(expired));
         settlement.add_new_asset();
         let Settlement { rules, decided, mut touched, quotas, supplies, holds, .. } = settlement;
+        let account_count = touched.accounts;
 
         let post = || {
             entries::post(&rules, form, (&decided, &expired), &mut touched);
@@ -117,7 +119,10 @@ impl State {
             parallel::join(decided.len(), post, list);
         ids.extend(expired.into_iter().map(|(id, _)| id));
         let trace = Trace { postings, ids, logged, expiries };
-        (outcomes, Writes { records, used, quotas, supplies, holds: holds.written, trace })
+        (
+            outcomes,
+            Writes { records, used, quotas, account_count, supplies, holds: holds.written, trace },
+        )
     }
 }
 

@@ -2,6 +2,7 @@
 
 use hashbrown::{HashMap, HashSet};
 use keyturn_chain::{AccountId, Action, Amount, Outcome, Reason, Role};
+use keyturn_crypto::Rule;
 use keyturn_governance::{Governance, Quotas};
 
 use super::Form;
@@ -91,14 +92,16 @@ impl<'a> Settlement<'a> {
     /// Whether the block can take all of `members`, which are of one order.
     #[inline]
     pub fn has_room_for(&self, members: &[Member<'_>]) -> bool {
-        let Member { whole, sender, cleared, .. } = members[0];
+        let Member { whole, sender, .. } = members[0];
         let is_within_its_kind = match whole.action {
             Action::Open { .. } => self.opened.len() < self.rules.max_openings,
             Action::Claim { .. } => !self.claimed.contains(&sender),
             _ => true,
         };
+        let deciding = if self.rules.has(Rule::BoundedLog) { members } else { &members[..1] };
+        let log_room = deciding.iter().find_map(|member| member.cleared.log_room);
         // A body does not show where a bulk ends, so only its voters could hold it to the log's limits.
-        let log_room = cleared.log_room.filter(|_| !self.form.is_listed());
+        let log_room = log_room.filter(|_| !self.form.is_listed());
         let log_room = log_room.map(|room| room.saturating_sub(self.touched.tally(sender).undated));
         let filled = Filled { outcomes: self.decided.len(), logged: self.undated };
         is_within_its_kind && self.rules.has_room(filled, members.len(), log_room)

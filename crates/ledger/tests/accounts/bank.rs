@@ -108,7 +108,11 @@ impl Bank {
     }
 
     pub fn of_version_5(accounts: Vec<(Keys, Amount)>) -> Self {
-        Self::of(Genesis { version: ProtocolVersion::V5, ..genesis(&accounts) }, accounts)
+        Self::in_version(ProtocolVersion::V5, accounts)
+    }
+
+    pub fn in_version(version: ProtocolVersion, accounts: Vec<(Keys, Amount)>) -> Self {
+        Self::of(Genesis { version, ..genesis(&accounts) }, accounts)
     }
 
     pub fn with(accounts: Vec<(Keys, Amount)>) -> Self {
@@ -236,22 +240,25 @@ impl Bank {
         }
     }
 
-    /// Has the one validator pass `change`, and returns the first height at which it holds.
-    pub fn pass(&mut self, change: Change) -> Height {
-        let (validator, founder) = (ValidatorId(0), signer(u32::MAX));
-        let keyring = Keyring(founder.secrets().to_vec());
-        let (governance, epochs) = (self.state.governance(), self.genesis.epochs());
+    /// The only validator's proposal of `change`, and its activation height.
+    pub fn proposal(&self, change: Change) -> (Control, Height) {
+        let (validator, epochs) = (ValidatorId(0), self.genesis.epochs());
         let activation = epochs.start(epochs.of(self.state.height() + 8) + 1);
         let author = Author {
             network: self.genesis.hash(),
             validator,
-            sequence: governance.sequence(validator),
+            sequence: self.state.governance().sequence(validator),
             suite: Suite::CLASSICAL,
-            signer: founder,
+            signer: signer(u32::MAX),
         };
-        self.commit_controls([
-            author.sign(Request::Propose(Proposal::new(change, activation, epochs)))
-        ]);
+        (author.sign(Request::Propose(Proposal::new(change, activation, epochs))), activation)
+    }
+
+    /// Has the one validator pass `change`, and returns the first height at which it holds.
+    pub fn pass(&mut self, change: Change) -> Height {
+        let (validator, keyring) = (ValidatorId(0), Keyring(signer(u32::MAX).secrets().to_vec()));
+        let (proposal, activation) = self.proposal(change);
+        self.commit_controls([proposal]);
         let mut reporter = Reporter::default();
         while self.state.height() + 4 < activation {
             let governance = self.state.governance();
@@ -265,8 +272,8 @@ impl Bank {
         if let Some(candidate) = self.state.governance().candidate().map(|it| it.hash()) {
             let notice =
                 Notice { after: self.state.height(), word: Word::Accept { candidate, seat: None } };
-            let notice = UnsignedNotice { validator, suite: author.suite, notice };
-            self.commit_controls([notice.sign(&author.network, &author.signer)]);
+            let notice = UnsignedNotice { validator, suite: Suite::CLASSICAL, notice };
+            self.commit_controls([notice.sign(&self.genesis.hash(), &signer(u32::MAX))]);
         }
         activation
     }

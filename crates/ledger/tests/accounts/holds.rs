@@ -5,6 +5,7 @@ use keyturn_chain::Reason::*;
 use keyturn_chain::{
     Action, Amount, Body, Details, Entry, Header, Hold, Memo, Order, Pledge, Role, Suspension,
 };
+use keyturn_crypto::ProtocolVersion;
 use keyturn_ledger::Mismatch;
 
 use crate::assets::suspend;
@@ -173,13 +174,15 @@ fn an_end_fits_only_its_own_hold_and_gives_both_parties_that_holds_details() {
     }
 }
 
-#[test]
-fn an_account_gets_only_its_share_of_the_holds_and_a_block_ends_only_so_many() {
-    const SHARE: usize = 116_509;
-    let rich = (0..2).map(|who| (signer(who).keys(), Amount(1 << 20)));
-    let mut bank = Bank::of_version_5(rich.collect());
-    let (model, mut outcomes) = (bank.transfer(0, 0, hold(1, 1, 7)), Vec::new());
-    let mut numbers = 0..=SHARE as u32;
+fn two_rich_accounts(version: ProtocolVersion) -> Bank {
+    Bank::in_version(version, (0..2).map(|who| (signer(who).keys(), Amount(1 << 20))).collect())
+}
+
+/// Has `who` ask for one hold of so many `blocks` more than the `share` that it must get.
+#[track_caller]
+fn take_share(bank: &mut Bank, who: u32, share: usize, blocks: u32) {
+    let (model, mut outcomes) = (bank.transfer(who, 0, hold(1, 1, blocks)), Vec::new());
+    let mut numbers = 0..=share as u32;
     while !numbers.is_empty() {
         let mut transfers = vec![model.clone(); numbers.size_hint().0.min(20_000)];
         transfers
@@ -190,7 +193,21 @@ fn an_account_gets_only_its_share_of_the_holds_and_a_block_ends_only_so_many() {
         bank.apply(header, execution);
         outcomes.extend(bank.last_body().transfers.iter().map(|(_, outcome)| *outcome));
     }
-    assert!(outcomes == [vec![Held; SHARE], vec![Rejected(TooManyHolds)]].concat());
+    assert!(outcomes == [vec![Held; share], vec![Rejected(TooManyHolds)]].concat());
+}
+
+#[test]
+fn from_version_6_an_account_of_genesis_holds_up_to_its_quota() {
+    let mut bank = two_rich_accounts(ProtocolVersion::V6);
+    // The common room alone would leave the second three quarters of this.
+    (0..2).for_each(|who| take_share(&mut bank, who, 131_072, 99));
+}
+
+#[test]
+fn an_account_gets_only_its_share_of_the_holds_and_a_block_ends_only_so_many() {
+    const SHARE: usize = 116_509;
+    let mut bank = two_rich_accounts(ProtocolVersion::V5);
+    take_share(&mut bank, 0, SHARE, 7);
     assert_eq!(bank.commit(&[bank.transfer(1, 1, hold(0, 1, 99))]), [Held]);
 
     bank.state = restore(&bank, bank.state.freeze());

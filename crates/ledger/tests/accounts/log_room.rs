@@ -4,17 +4,20 @@ use std::collections::BTreeSet;
 
 use keyturn_chain::control::{BlockSettings, Change, Parameter};
 use keyturn_chain::{Amount, Details, Genesis, Leg, Order, Payment, Reference, Step, Transfer};
+use keyturn_crypto::ProtocolVersion;
 use keyturn_ledger::Admissibility::{Fit, Refused};
 use keyturn_ledger::Redo;
 use rand::prelude::*;
 
-use crate::bank::{BALANCE, Bank, WINDOW, created, dated_id, funded, id, open_dated, signer};
+use crate::bank::{
+    BALANCE, Bank, WINDOW, created, dated_id, funded, id, open, open_dated, pay, signer,
+};
 
 const PEOPLE: u32 = 3;
 
 /// Each person has a lasting and a dated account.
-fn with_low_limits(rng: &mut StdRng) -> Bank {
-    let mut bank = Bank::of_version_5(funded(PEOPLE));
+fn with_low_limits(version: ProtocolVersion, rng: &mut StdRng) -> Bank {
+    let mut bank = Bank::in_version(version, funded(PEOPLE));
     let open = |who| bank.transfer(who, 1, open_dated(who, BALANCE / 2));
     bank.commit(&Vec::from_iter((0..PEOPLE).map(open)));
     bank.enact(Change::Parameters(vec![
@@ -51,11 +54,11 @@ fn draw(bank: &Bank, rng: &mut StdRng) -> Transfer {
 
 /// Commits orders that pass no admission, as in the lane of a faulty validator or of release 0.4.0.
 /// Returns how many blocks passed the limit on the log.
-fn overfull_blocks_without_admission() -> usize {
+fn overfull_blocks_without_admission(version: ProtocolVersion) -> usize {
     let mut overfull = 0;
     for seed in 0..24 {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let mut bank = with_low_limits(rng);
+        let mut bank = with_low_limits(version, rng);
         let mut redo = Redo::new(bank.state.clone());
         for _ in 0..15 {
             let logged = bank.log.len();
@@ -70,13 +73,25 @@ fn overfull_blocks_without_admission() -> usize {
 
 #[test]
 fn every_block_that_a_leader_makes_is_replayed_redone_and_audited_alike() {
-    assert!(overfull_blocks_without_admission() > 20, "too few blocks passed the log's limit");
+    assert!(
+        overfull_blocks_without_admission(ProtocolVersion::V5) > 20,
+        "too few blocks passed the log's limit"
+    );
+}
+
+#[test]
+fn no_block_passes_the_limit_on_the_log() {
+    assert_eq!(overfull_blocks_without_admission(ProtocolVersion::V6), 0);
 }
 
 #[test]
 #[should_panic(expected = "a faulty validator passes it")]
-fn known_limit_no_block_passes_the_limit_on_the_log() {
-    assert_eq!(overfull_blocks_without_admission(), 0, "a faulty validator passes it");
+fn known_limit_before_version_6_no_block_passes_the_limit_on_the_log() {
+    assert_eq!(
+        overfull_blocks_without_admission(ProtocolVersion::V5),
+        0,
+        "a faulty validator passes it"
+    );
 }
 
 #[test]
@@ -84,7 +99,7 @@ fn what_admission_calls_fit_gets_an_outcome_alone_and_together_keeps_the_limits(
     let mut refusals = BTreeSet::new();
     for seed in 0..24 {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let mut bank = with_low_limits(rng);
+        let mut bank = with_low_limits(ProtocolVersion::V5, rng);
         for _ in 0..15 {
             let mut fit = Vec::new();
             for transfer in Vec::from_iter((0..10).map(|_| draw(&bank, rng))) {
@@ -112,12 +127,31 @@ fn what_admission_calls_fit_gets_an_outcome_alone_and_together_keeps_the_limits(
 }
 
 #[test]
+fn a_window_of_full_blocks_keeps_its_references_within_sixteen_gigabytes() {
+    hold_a_window_of_full_blocks(ProtocolVersion::V6);
+}
+
+#[test]
 #[should_panic(expected = "full blocks take more")]
-fn known_limit_the_first_limits_keep_a_node_within_sixteen_gigabytes() {
+fn known_limit_before_version_6_recent_references_stay_within_sixteen_gigabytes() {
+    hold_a_window_of_full_blocks(ProtocolVersion::V5);
+}
+
+#[test]
+#[should_panic(expected = "its accounts multiply its room")]
+fn known_limit_an_opener_gains_no_room_in_the_log_by_opening_accounts() {
+    let mut bank = Bank::in_version(ProtocolVersion::V6, funded(1));
+    bank.enact(Change::Parameters(vec![Parameter::LastingPerAccount(2)]));
+    bank.commit(&[bank.transfer(0, 1, open(&signer(1), 9))]);
+    bank.commit(&[0, 1].map(|who| bank.transfer(who, 2, pay(0, 1))));
+    assert!(bank.log.len() <= 2, "its accounts multiply its room");
+}
+
+fn hold_a_window_of_full_blocks(version: ProtocolVersion) {
     const BYTES_A_REFERENCE: u64 = 39;
     let (small, accounts) = (crate::bank::genesis(&funded(1)), funded(1));
     let first = Genesis {
-        version: keyturn_crypto::ProtocolVersion::V5,
+        version,
         max_block_bytes: BlockSettings::USUAL_BLOCK_BYTES,
         ..Genesis::new("test".to_owned(), 0, small.validators, small.accounts)
     };

@@ -1,5 +1,6 @@
-use keyturn_chain::control::{Change, Parameter};
+use keyturn_chain::control::{Change, Parameter, Refusal, Ruling};
 use keyturn_chain::{Outcome, Reason};
+use keyturn_crypto::ProtocolVersion;
 
 use crate::bank::{Bank, funded, id, open, signer};
 use crate::redo::{bodies, redo};
@@ -88,8 +89,30 @@ fn by_default_each_of_forty_banks_keeps_room_for_300_000_customers() {
 }
 
 #[test]
+fn a_lower_limit_does_not_activate_once_openings_have_left_no_room_for_its_quotas() {
+    for (count, activates) in [(10, true), (11, false)] {
+        let mut bank = Bank::in_version(ProtocolVersion::V6, funded(3));
+        let activation = bank.pass(set(Parameter::MaxAccounts(43)));
+        bank.idle_until_open(activation.back(1));
+        bank.state = crate::snapshots::restore(&bank, bank.state.freeze());
+        assert_eq!(opened(&mut bank, 0, 100..100 + count), count as usize);
+        assert_eq!(bank.state.governance().account_rules().max_accounts == 43, activates);
+    }
+}
+
+#[test]
+fn the_chain_refuses_a_limit_that_is_overbooked_when_it_is_proposed() {
+    let mut bank = Bank::in_version(ProtocolVersion::V6, funded(3));
+    assert_eq!(opened(&mut bank, 0, 100..111), 11);
+    bank.state = crate::snapshots::restore(&bank, bank.state.freeze());
+    let (proposal, _) = bank.proposal(set(Parameter::MaxAccounts(43)));
+    let ruling = bank.state.governance().dry_run(&proposal);
+    assert_eq!(ruling, Ok(Ruling::Refused(Refusal::Overbooked)));
+}
+
+#[test]
 #[should_panic(expected = "another bank has used up its quota")]
-fn known_limit_openings_before_a_lower_limit_activates_leave_each_bank_its_quota() {
+fn known_limit_before_version_6_openings_before_a_lower_limit_leave_each_bank_its_quota() {
     let mut bank = Bank::of_version_3(funded(3));
     let activation = bank.pass(set(Parameter::MaxAccounts(43)));
     assert_eq!(opened(&mut bank, 0, 100..125), 25);

@@ -23,42 +23,50 @@ pub(super) const FENCE_KEY: u64 = u64::MAX;
 /// is a bare preamble, whose format version is that of the directory. With no such file, that is 1.
 pub(super) const FENCE_NUMBER: u64 = 999_999_999_999;
 
-/// The version of a directory that holds something which release 0.2 does not know.
-const DIRECTORY_VERSION: u16 = 2;
-const NEWEST_PROTOCOL_OF_0_2: ProtocolVersion = ProtocolVersion(3);
+/// The versions of a directory that holds something which release 0.2, or 0.4.0, does not know.
+const AFTER_0_2: u16 = 2;
+const AFTER_0_4: u16 = 3;
+const NEWEST_PROTOCOL_OF_0_2: ProtocolVersion = ProtocolVersion::V3;
+const NEWEST_PROTOCOL_OF_0_4: ProtocolVersion = ProtocolVersion::V5;
 
 #[derive(Debug)]
 pub(super) struct Fence {
     path: PathBuf,
     preamble: Preamble,
-    bytes: Vec<u8>,
 }
 
 impl Fence {
     /// Refuses a directory of a later version, and mends a damaged fence.
     pub fn open(data: &Path, network: Hash) -> io::Result<Self> {
         let folder = Folder::new(data, network, SEALED);
-        let bytes = folder.preamble.of_version(DIRECTORY_VERSION).to_bytes();
-        let fence = Self { path: folder.path(FENCE_NUMBER), preamble: folder.preamble, bytes };
+        let fence = Self { path: folder.path(FENCE_NUMBER), preamble: folder.preamble };
         if fence.path.exists() {
-            fence.raise()?;
+            fence.raise(AFTER_0_2)?;
         }
         Ok(fence)
     }
 
-    /// Raises it if release 0.2 cannot read the blocks and votes of `committee`.
+    /// Raises it above the releases that cannot read the blocks and votes of `committee`.
     pub fn raise_for(&self, committee: &Committee) -> io::Result<()> {
-        if committee.version > NEWEST_PROTOCOL_OF_0_2 { self.raise() } else { Ok(()) }
+        match committee.version {
+            version if version > NEWEST_PROTOCOL_OF_0_4 => self.raise(AFTER_0_4),
+            version if version > NEWEST_PROTOCOL_OF_0_2 => self.raise(AFTER_0_2),
+            _ => Ok(()),
+        }
     }
 
-    fn raise(&self) -> io::Result<()> {
+    fn raise(&self, least: u16) -> io::Result<()> {
         let found = durable::if_present(fs_err::read(&self.path))?.unwrap_or_default();
-        if found == self.bytes {
-            return Ok(());
+        let bytes = |version| self.preamble.of_version(version).to_bytes();
+        match (AFTER_0_2..=AFTER_0_4).find(|&version| found == bytes(version)) {
+            Some(version) if version >= least => return Ok(()),
+            Some(_) => {}
+            None => {
+                self.preamble.require_owner(&self.path, &found)?;
+                self.preamble.starts(&self.path, &found)?;
+            }
         }
-        self.preamble.require_owner(&self.path, &found)?;
-        self.preamble.starts(&self.path, &found)?;
-        durable::replace(&self.path, &self.bytes)
+        durable::replace(&self.path, &bytes(least))
     }
 }
 
@@ -66,6 +74,6 @@ impl ChainStore {
     /// Makes release 0.2 refuse this directory for good. Call it before the first write that
     /// release 0.2 would misread. A newer protocol version does so by itself.
     pub fn shut_out_release_0_2(&self) -> io::Result<()> {
-        self.0.fence.raise()
+        self.0.fence.raise(AFTER_0_2)
     }
 }

@@ -209,7 +209,7 @@ fn a_retention_that_keeps_less_is_adopted_only_once_it_is_recorded() {
 }
 
 #[test]
-fn the_fence_has_version_2_and_outlasts_damage_and_a_later_one_is_refused() {
+fn the_fence_outlasts_damage_and_never_falls_and_an_unknown_one_is_refused() {
     let data = tempdir().unwrap();
     let (chain, fence) = (written(data.path()), file(data.path(), "sealed", 999_999_999_999));
     assert!(!fence.exists());
@@ -225,6 +225,11 @@ fn the_fence_has_version_2_and_outlasts_damage_and_a_later_one_is_refused() {
     assert!(error.contains("is of another network"), "{error}");
 
     raise_version(&fence);
+    let of_version_3 = fs::read(&fence).unwrap();
+    chain.open(data.path()).shut_out_release_0_2().unwrap();
+    assert_eq!(fs::read(&fence).unwrap(), of_version_3);
+
+    raise_version(&fence);
     let error = ChainStore::open(data.path(), &chain.genesis).unwrap_err().to_string();
-    assert!(error.starts_with(&format!("{}: format version 3", fence.display())), "{error}");
+    assert!(error.starts_with(&format!("{}: format version 4", fence.display())), "{error}");
 }

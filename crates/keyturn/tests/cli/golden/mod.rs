@@ -15,6 +15,8 @@ mod release_0_4;
 mod version_4;
 #[cfg(feature = "protocol-2")]
 mod version_5;
+#[cfg(feature = "protocol-2")]
+mod version_6;
 
 use std::collections::BTreeMap;
 use std::fs::{self, Permissions};

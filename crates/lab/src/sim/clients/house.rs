@@ -92,7 +92,7 @@ impl Simulation {
         self.clients.house =
             Some(House { accounts, holds: VecDeque::new(), terms: VecDeque::new() });
         let goals = &mut self.agenda.goals;
-        let raise = goals.iter().position(|goal| *goal == Goal::Version(ProtocolVersion::V5));
+        let raise = goals.iter().position(|goal| goal.reaches(ProtocolVersion::V5));
         for is_new in self.clients.rng.shuffled([false, true]) {
             goals.insert(raise.map_or(0, |at| at + 1), Goal::Asset { is_new });
         }

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keyturn_chain::control::{Control, Notice, Word};
-use keyturn_chain::{Committee, Height, Member, ValidatorId};
-use keyturn_crypto::{Hash, Keys};
+use keyturn_chain::{Committee, Height, Member, Roster, ValidatorId};
+use keyturn_crypto::{Hash, Keys, ProtocolVersion, PublicKey, Scheme};
 
 use super::weights::total_weight;
 use super::{Verdict, is_quorum, require, weight_where};
@@ -60,6 +60,33 @@ impl Candidacy {
             && last.is_none_or(|(earlier, _)| earlier < notice.after)
             && (notice.after.0 + 1..=notice.after.0 + 20).contains(&height.0);
         require!(is_fresh, Replay, "block {height} has a stale answer of {id}")
+    }
+
+    /// The committee that follows `old` if it succeeds. `latest` has the last key that each validator has
+    /// registered for each scheme. From version 6, no voter gets new keys that it has declined, or has
+    /// registered others for without an answer.
+    pub fn in_force(
+        &self,
+        old: &Committee,
+        latest: &BTreeMap<(ValidatorId, Scheme), PublicKey>,
+        is_replaced: impl Fn(ValidatorId) -> bool,
+    ) -> Committee {
+        let mut roster = Roster::clone(&self.committee);
+        for member in roster.members.iter_mut().filter(|_| old.version >= ProtocolVersion::V6) {
+            let Ok(Member { id, keys: working, .. }) = old.signer(member.id) else { continue };
+            let last = |key: &PublicKey| latest.get(&(*id, key.scheme));
+            let is_outdated = |key| working.iter().all(|it| it != key) && last(key) != Some(key);
+            let refuses = match self.answers.get(id) {
+                Some((_, accepts)) => !accepts,
+                None => member.keys.iter().any(is_outdated),
+            };
+            if refuses && self.committee.is_keyed(member) && !is_replaced(*id) {
+                let kept =
+                    member.keys.iter().filter_map(|key| working.get(key.scheme).or(last(key)));
+                member.keys = Keys::new(kept.cloned()).expect("they are one for each scheme");
+            }
+        }
+        self.committee.with_roster(roster)
     }
 
     /// Whether it must take over from `old`, at the end of the epoch.

@@ -7,7 +7,7 @@ use keyturn_chain::control::{
     AccountRules, Change, Parameter, Proposal, ProposalId, Readiness, Request, Ruling, Settings,
 };
 use keyturn_chain::{Body, Committee, Genesis, Header, Height, LastingLimits, Member, ValidatorId};
-use keyturn_crypto::{Hash, ProtocolVersion, Suite};
+use keyturn_crypto::{Hash, ProtocolVersion, PublicKey, Scheme, Suite};
 use keyturn_governance::Governance;
 
 use super::acceptance::{Backing, Candidacy, needs_no_acceptance};
@@ -21,6 +21,8 @@ pub struct Mandates {
     epoch_blocks: u64,
     proposals: BTreeMap<ProposalId, (Proposal, BTreeSet<ValidatorId>)>,
     cancellations: BTreeSet<(ProposalId, ValidatorId)>,
+    /// The last key that each validator has registered for each scheme.
+    registered: BTreeMap<(ValidatorId, Scheme), PublicKey>,
     reports: Vec<(Height, ValidatorId, Readiness)>,
     /// The rules that the chain has announced as locked in, and their first height.
     locked: Option<(Height, ProtocolVersion, Suite)>,
@@ -51,6 +53,7 @@ impl Mandates {
             accepted_from: None,
             proposals: BTreeMap::new(),
             cancellations: BTreeSet::new(),
+            registered: BTreeMap::new(),
             reports: Vec::new(),
             locked: None,
             candidacy: None,
@@ -115,15 +118,16 @@ impl Mandates {
         };
         self.nominated = locked.map(|id| (id, ready(id)));
         self.candidacy = Some(Candidacy::new(Committee::clone(candidate)));
-        let approved = |id| weight_where(old, |member| self.approves(id, member.id));
+        let approved = |id| weight_where(old, |member| self.approves(old, id, member.id));
         let is_approved = locked.is_none_or(|id| is_quorum(approved(id), old));
         require!(is_approved, Activation, "what locks in for {first} has lost its approvals")
     }
 
     fn check_acceptance(&mut self, first: Height, old: &Committee, new: &Committee) -> Verdict {
         let members = || old.members.iter().map(|member| member.id);
+        let proposal = self.nominated.as_ref().map(|(id, _)| *id);
         let backing = self.nominated.take().map(|(id, ready)| Backing {
-            approvals: members().filter(|by| self.approves(id, *by)).collect(),
+            approvals: members().filter(|by| self.approves(old, id, *by)).collect(),
             cancellations: members().filter(|by| self.cancels(id, *by)).collect(),
             min_ready: self.proposals.get(&id).map_or(0, |(proposal, _)| proposal.min_ready.0),
             ready,
@@ -131,8 +135,9 @@ impl Mandates {
         match self.candidacy.take().filter(|it| it.succeeds(old, backing.as_ref())) {
             Some(accepted) => {
                 self.accepted_from = Some(first);
+                let is_replaced = |member| proposal.is_some_and(|id| self.replaces(id, member));
                 require!(
-                    *new == accepted.committee,
+                    *new == accepted.in_force(old, &self.registered, is_replaced),
                     Activation,
                     "the committee that has accepted does not take over at {first}"
                 )
@@ -152,9 +157,11 @@ impl Mandates {
         }
     }
 
-    fn approves(&self, id: ProposalId, by: ValidatorId) -> bool {
+    /// From version 6, keys that the proposal replaces take back no approval.
+    fn approves(&self, old: &Committee, id: ProposalId, by: ValidatorId) -> bool {
         self.proposals.get(&id).is_some_and(|(_, approvals)| approvals.contains(&by))
-            && !self.cancellations.contains(&(id, by))
+            && (!self.cancellations.contains(&(id, by))
+                || old.version >= ProtocolVersion::V6 && self.replaces(id, by))
     }
 
     /// Whether `by` has cancelled the proposal `id`, with keys that the proposal does not replace.
@@ -246,6 +253,9 @@ impl Mandates {
                     if is_quorum(weight_where(committee, cancels), committee) {
                         self.proposals.remove(name);
                     }
+                }
+                (Request::Register(new), _, Ruling::Applied) => {
+                    self.registered.insert((id, new.key.scheme), new.key.clone());
                 }
                 (Request::Ready(report), ..) => self.reports.push((height, id, report.clone())),
                 (Request::Notice(notice), ..) if Candidacy::read(*notice).is_some() => {

@@ -24,6 +24,8 @@ pub struct Books {
     is_version_5: bool,
     /// For each account of genesis: what it has opened once the common room was used up.
     quotas_used: BTreeMap<AccountId, usize>,
+    /// Those of the last block that was judged.
+    account_rules: AccountRules,
     /// What the accounts' owners have really signed. It and `outcomes` are only looked into, so their
     /// order decides nothing.
     authorized: HashSet<TransferId>,
@@ -54,6 +56,7 @@ impl Books {
             worth: Worth::default(),
             is_version_5: false,
             quotas_used,
+            account_rules: AccountRules::FIRST,
             authorized: HashSet::new(),
             outcomes: HashMap::new(),
             former_keys: BTreeMap::new(),
@@ -91,6 +94,7 @@ impl Books {
         let has_rules = before.committee().version >= ProtocolVersion::V3;
         let (height, rules) =
             (before.height().next(), has_rules.then(|| before.governance().account_rules()));
+        self.check_new_quotas(before)?;
         self.open_block(before);
         self.worth = Worth::of(before.governance());
         for (transfer, _) in body.ordered() {
@@ -194,11 +198,31 @@ impl Books {
         }
     }
 
+    /// From version 6, no lower limit and no end to the list of openers leaves a quota without its room.
+    fn check_new_quotas(&mut self, before: &State) -> Verdict {
+        let new = before.governance().account_rules();
+        let old = std::mem::replace(&mut self.account_rules, new.clone());
+        let is_tighter = new.max_accounts < old.max_accounts || old.openers.is_some();
+        if before.committee().version < ProtocolVersion::V6 || new.openers.is_some() || !is_tighter
+        {
+            return Ok(());
+        }
+        let left = |used: &usize| self.quota(new).saturating_sub(*used);
+        let promised: usize = self.quotas_used.values().map(left).sum();
+        let room = (new.max_accounts as usize).saturating_sub(self.accounts.len());
+        require!(promised <= room, Money, "quotas promise {promised} accounts, and {room} are left")
+    }
+
+    fn quota(&self, rules: &AccountRules) -> usize {
+        let first = self.quotas_used.len();
+        (rules.max_accounts as usize).saturating_sub(first) / 4 * 3 / first
+    }
+
     /// Whether the common room or its quota lets `opener` open an account. A simulated genesis is so
     /// small that each of its accounts has a quota of its own.
     fn take_room(&mut self, opener: &AccountId, rules: &AccountRules) -> bool {
         let (first, most) = (self.quotas_used.len(), rules.max_accounts as usize);
-        let quota = most.saturating_sub(first) / 4 * 3 / first;
+        let quota = self.quota(rules);
         let in_common = self.accounts.len() - self.quotas_used.values().sum::<usize>();
         if rules.openers.is_some() || in_common < most - quota * first {
             return true;

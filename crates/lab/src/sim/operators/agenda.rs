@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use keyturn_chain::control::view::{Ending, GovernanceView, KeyView, ParametersView};
+use keyturn_chain::control::view::{Delay, Ending, GovernanceView, KeyView, ParametersView};
 use keyturn_chain::control::{
     AccountStatus, Applicant, Author, Change, Control, Grant, Grants, Holder, Membership,
-    Parameter, Proposal, Replacement, Request, Ruling, Share,
+    Parameter, Proposal, Refusal, Replacement, Request, Ruling, Share,
 };
 use keyturn_chain::{
     Committee, Epochs, Height, LastingLimits, Member, Roster, ValidatorId, Weight,
@@ -44,6 +44,13 @@ pub enum Goal {
     Members,
     /// New keys for this machine's validator.
     Keys(usize),
+}
+
+impl Goal {
+    /// Whether it raises the protocol version to `least` or beyond.
+    pub fn reaches(&self, least: ProtocolVersion) -> bool {
+        matches!(self, Self::Version(version) if *version >= least)
+    }
 }
 
 #[derive(Default)]
@@ -101,7 +108,9 @@ impl Agenda {
         if let Some(pending) = view.pending.as_ref().filter(|it| has_slot(it.terms.action.as_str()))
         {
             let cancels = self.regrets && matches!(motion.change, Change::Suite(_));
-            if cancels || self.doubter == Some(validator) {
+            let is_overbooked =
+                pending.postponed_because == Some(Delay::Refused(Refusal::Overbooked).to_string());
+            if cancels || is_overbooked || self.doubter == Some(validator) {
                 return Some(Request::Cancel(pending.terms.proposal));
             }
             let had_doubts = pending.terms.cancellations.contains(&validator);
@@ -174,6 +183,14 @@ impl Simulation {
                 self.start(machine);
             }
         }
+        // The chain refuses such a limit, so they draw another.
+        let governance = self.judge.state.governance();
+        self.agenda.motion.take_if(|motion| {
+            let proposal = Proposal::new(motion.change.clone(), Height(0), self.genesis.epochs());
+            view.version >= ProtocolVersion::V6
+                && view.pending.is_none()
+                && governance.overbooks(&Request::Propose(proposal)).is_some()
+        });
         // A validator with no key of the suite comes first, since other changes may need it ready.
         let is_usable = |key: &KeyView| view.suite.schemes().contains(&key.scheme);
         let may_claim = |id| self.claim_of(id, view).is_some();

@@ -63,6 +63,12 @@ impl Simulation {
         group.into().for_each(|machine| self.edit_keys(machine, |it| it.withheld.clear()));
     }
 
+    /// The operator of `machine` loses the key that it has made last.
+    pub fn lose_newest_key(&mut self, machine: usize) {
+        trace!(self, Story, "m{machine} loses its newest key");
+        self.edit_keys(machine, |operator| operator.lost.extend(operator.vault.0.pop()));
+    }
+
     /// The operator of `machine` loses all its keys.
     pub(in crate::sim) fn lose_keys(&mut self, machine: usize) {
         trace!(self, Story, "m{machine} loses its keys");

@@ -9,7 +9,7 @@ use keyturn_api::{
     ApiError, ControlRecord, ControlSubmission, Encoded, Equivocations, ErrorCode, NetworkStatus,
     ScheduleReport, StateQuery, ValidatorSummary, Validators, paths,
 };
-use keyturn_chain::control::{Control, Dropped, Ruling};
+use keyturn_chain::control::{Control, Dropped, Refusal, Ruling};
 use keyturn_chain::{Height, Member};
 use keyturn_ledger::Bundle;
 use keyturn_mempool::REOFFER_BLOCKS;
@@ -63,7 +63,11 @@ async fn await_ruling(
         let (tip, ruling) = dry_run(reader, &control).await?;
         let verdict = match ruling {
             // Once it has been offered, only a block can tell its ruling.
-            Ok(Ruling::Refused(why)) if !again => Err(ErrorCode::Refused.because(why)),
+            Ok(Ruling::Refused(why)) if !again => {
+                // The node's own objection has the figures.
+                let fuller = objection(reader, &control)?.filter(|_| why == Refusal::Overbooked);
+                Err(fuller.unwrap_or_else(|| ErrorCode::Refused.because(why)))
+            }
             Ok(_) if !again => objection(reader, &control)?.map_or(Ok(()), Err),
             ruling => ruling.map(drop).map_err(explain),
         };
@@ -95,13 +99,14 @@ async fn await_ruling(
 /// Why the node does not offer a message that the chain would take.
 fn objection(
     reader: &Reader,
-    Control { request, .. }: &Control,
+    Control { validator, request, .. }: &Control,
 ) -> Result<Option<ApiError>, ApiError> {
     let cause = reader.ledger(|at| {
         let governance = at.state.governance();
         (governance.dead_end(request).map(|it| it.to_string()))
             .or_else(|| governance.erases_claim(request).map(|it| it.to_string()))
-            .or_else(|| at.state.overbooks(request).map(|it| it.to_string()))
+            .or_else(|| governance.withdraws_approval(*validator, request).map(|it| it.to_string()))
+            .or_else(|| governance.overbooks(request).map(|it| it.to_string()))
     })?;
     Ok(cause.map(|cause| ErrorCode::Refused.because(cause)))
 }

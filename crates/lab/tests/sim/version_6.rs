@@ -1,0 +1,82 @@
+//! The raise to protocol version 6, and the keys that it keeps out of a committee.
+
+use keyturn_chain::control::Change;
+use keyturn_chain::{Height, ValidatorId};
+use keyturn_crypto::{Keys, ProtocolVersion, Scheme, Suite};
+use keyturn_lab::sim::{Setup, Simulation};
+
+use crate::running_with;
+
+const EPOCH: u64 = 60;
+const ACTIVATION: Height = Height(2 * EPOCH);
+
+fn network(seed: u64, version: ProtocolVersion) -> Simulation {
+    running_with(seed, Setup { version, epoch_blocks: EPOCH, ..Setup::new(4) })
+}
+
+fn keys_of(network: &Simulation, validator: u32) -> Keys {
+    network.committee_at(network.height()).member(ValidatorId(validator)).unwrap().keys.clone()
+}
+
+fn run_to_the_cut_off(network: &mut Simulation) -> Height {
+    network.wait_for(|network| network.governance().candidate.is_some());
+    network.governance().candidate.unwrap().first_height
+}
+
+#[test]
+fn the_raise_outlasts_power_cuts_around_its_last_block_and_an_old_build_that_returns() {
+    for early in 0..4 {
+        let mut network = network(early, ProtocolVersion::V5);
+        network.kill(3);
+        network.install(3, ProtocolVersion::V5);
+        network.start(3);
+        network.set_min_ready(0.7);
+        network.propose(Change::Version(ProtocolVersion::V6), Some(ACTIVATION));
+        network.run_until(ACTIVATION.back(early));
+        network.kill(0..4);
+        network.start(0..3);
+        network.run_until(ACTIVATION + 5);
+        assert_eq!(network.committee_at(ACTIVATION).version, ProtocolVersion::V6);
+
+        network.install(3, ProtocolVersion::V6);
+        network.start(3);
+        network.wait_until_voting(0..4);
+        network.audit();
+    }
+}
+
+#[test]
+fn a_validator_that_loses_its_rotated_key_votes_on_and_holds_up_no_other_rotation() {
+    let mut network = network(1, ProtocolVersion::V6);
+    let old = [2, 3].map(|validator| keys_of(&network, validator));
+    network.register_keys(2..4, Scheme::ED25519);
+    let switch = run_to_the_cut_off(&mut network);
+    network.lose_newest_key(3);
+    network.run_until(switch + 1);
+    assert!(keys_of(&network, 2) != old[0] && keys_of(&network, 3) == old[1]);
+
+    network.kill(0);
+    network.run_until(switch + 10);
+    network.start(0);
+    network.wait_until_voting(0..4);
+    network.audit();
+}
+
+#[test]
+fn a_validator_votes_from_the_switch_on_with_a_key_that_it_registered_in_place_of_a_lost_one() {
+    let mut network = network(2, ProtocolVersion::V6);
+    network.register_keys(0..4, Scheme::ML_DSA_65);
+    network.schedule(Suite::HYBRID, ACTIVATION);
+    assert_eq!(run_to_the_cut_off(&mut network), ACTIVATION);
+    network.lose_newest_key(3);
+    network.wait_for(|network| !network.governance().candidate.unwrap().declined.is_empty());
+    network.register_keys(3, Scheme::ML_DSA_65);
+    network.run_until(ACTIVATION + 1);
+    assert_eq!(network.suite_at(ACTIVATION), Suite::HYBRID);
+
+    network.kill(0);
+    network.run_until(ACTIVATION + 10);
+    network.start(0);
+    network.wait_until_voting(0..4);
+    network.audit();
+}
