@@ -61,6 +61,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A gap in a gateway's index hid a paid transaction](gap-in-the-index-hid-a-paid-transaction.md)
 - [A pruned incoming payment stops a dated wallet](incoming-payment-stops-a-dated-wallet.md)
 - [A body that was no pacs.008 got 503 while no node answered](malformed-message-got-503.md)
+- [Odd joint accounts made every read of the supply megabytes long](odd-joint-accounts-bloated-the-supply.md)
 - [Results from a longer test network stopped `pay`](old-results-named-a-future-height.md)
 - [A past statement still failed in a halt](past-statement-needed-the-present-state.md)
 - [Python paid a drawn reference twice from a dated account](python-paid-a-drawn-reference-twice.md)

@@ -238,7 +238,7 @@ impl AssetRecord {
     }
 }
 
-/// The accounts of one asset whose holders have exactly these suites, and their money.
+/// The accounts of one asset whose holders have these suites, or those with further schemes, and their money.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HoldersGroup {
     pub asset: AssetId,

@@ -1,12 +1,17 @@
 //! How many accounts and how much money each asset has on each suite.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use keyturn_chain::{Amount, AssetId};
 use keyturn_crypto::Suite;
 
 use super::long_keys::Mix;
 use super::{AccountKeys, View};
+
+/// The most groups of several suites that are listed for one asset. Anyone can open thousands.
+const LISTED_MIXES: usize = 128;
 
 /// Some accounts, and their money.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -61,12 +66,23 @@ impl Holdings {
         all
     }
 
-    /// By asset and by the suites of an account's holders, wherever that counts any accounts.
+    /// By asset and by the [deciding] suites of an account's holders, wherever that counts any accounts.
+    /// The poorest of too many mixes make one group, which a freeze catches if it catches any of them.
     pub fn by_holders(&self) -> BTreeMap<(AssetId, BTreeSet<Suite>), Holding> {
         let mut all = BTreeMap::<_, Holding>::new();
         for ((asset, suite, mix), holding) in self.groups().filter(|(_, it)| it.accounts > 0) {
             let suites = mix.as_deref().cloned().unwrap_or([*suite].into());
             all.entry((*asset, suites)).or_default().add(*holding);
+        }
+        let mut mixes = Vec::from_iter(all.extract_if(.., |(_, suites), _| suites.len() > 1));
+        mixes.sort_by_key(|((asset, _), it)| (*asset, Reverse((it.money, it.accounts))));
+        for own in mixes.chunk_by(|(a, _), (b, _)| a.0 == b.0) {
+            let (listed, rest) = own.split_at(own.len().min(LISTED_MIXES));
+            all.extend(listed.iter().cloned());
+            let suites = deciding(&rest.iter().flat_map(|((_, mix), _)| mix).copied().collect());
+            for ((asset, _), holding) in rest {
+                all.entry((*asset, suites.clone())).or_default().add(*holding);
+            }
         }
         all
     }
@@ -95,10 +111,19 @@ impl Holdings {
         match (record.standing.asset(), &record.keys) {
             (AssetId::FIRST, AccountKeys::Ed25519(_)) => &mut self.inline,
             (asset, keys) => {
-                self.others.entry((asset, keys.suite(), keys.mix().clone())).or_default()
+                let mix = keys.mix().as_deref().map(|suites| Arc::new(deciding(suites)));
+                self.others.entry((asset, keys.suite(), mix)).or_default()
             }
         }
     }
+}
+
+/// Leaves out each suite that has all schemes of another, since a freeze that catches it catches that too.
+fn deciding(suites: &BTreeSet<Suite>) -> BTreeSet<Suite> {
+    let extends = |own: &Suite, other: &Suite| {
+        own != other && other.schemes().iter().all(|scheme| own.contains(*scheme))
+    };
+    suites.iter().filter(|own| !suites.iter().any(|other| extends(own, other))).copied().collect()
 }
 
 #[inline]

@@ -3,7 +3,9 @@
 use keyturn_chain::Outcome::{Rejected, Settled};
 use keyturn_chain::control::AccountStatus::{Closed, Frozen};
 use keyturn_chain::control::{Change, Grant, Grants, Holder, Parameter};
-use keyturn_chain::{AccountId, Action, Amount, Order, Reason, Rekeying, Transfer, encode};
+use keyturn_chain::{
+    AccountId, Action, Amount, AssetId, Order, Reason, Rekeying, Transfer, encode,
+};
 use keyturn_crypto::{
     Hash, Joint, Keys, Owner, ProtocolVersion, PublicKey, Scheme, Signable, SignatureError,
     Signatures, Signer, Suite,
@@ -293,4 +295,33 @@ fn a_freeze_of_a_retired_scheme_finds_the_holder_that_was_the_strongest() {
         bank.commit(&[bank.transfer(1, 1, board.opening())]),
         [Rejected(Reason::ClassicalClosed)]
     );
+}
+
+#[test]
+fn odd_mixes_of_holders_keep_the_list_of_groups_short_and_hide_no_money_from_a_freeze() {
+    let schemes = Vec::from_iter(Scheme::known().map(|entry| entry.scheme));
+    let pair = |(at, first): (usize, &Scheme)| {
+        Vec::from_iter(
+            schemes[at + 1..].iter().map(|second| Suite::new([*first, *second]).unwrap()),
+        )
+    };
+    let pairs = Vec::from_iter(schemes.iter().enumerate().flat_map(pair));
+    let keys = Vec::from_iter((10..).zip(&pairs).map(|(seed, it)| signer_of(*it, seed).keys()));
+    let mixes = (0..1_u32 << pairs.len()).filter(|mix| (2..=4).contains(&mix.count_ones()));
+    let joint = |mix: u32| {
+        let holders = (0..).zip(&keys).filter(|(bit, _)| mix >> bit & 1 == 1);
+        Owner::from(Joint::new(1, holders.map(|(_, keys)| keys.clone())).unwrap())
+    };
+    let mut bank = Bank::of_version_5(funded(1));
+    let odd = mixes.map(|mix| bank.transfer(0, mix, Action::open(joint(mix), Amount(0))));
+    let openings =
+        Vec::from_iter(odd.chain([bank.transfer(0, 0, Board::new(2, &MIXED, 50).opening())]));
+    let opened = bank.commit(&openings).into_iter().filter(|it| *it == Settled).count() as u64;
+    assert!(opened > 300, "{opened}");
+
+    let groups = bank.state.holdings_by_holders();
+    assert!(groups.len() <= 130, "it lists {} groups", groups.len());
+    assert_eq!(groups.values().map(|it| it.accounts).sum::<u64>(), opened + 1);
+    let funded = &groups[&(AssetId::FIRST, [Suite::CLASSICAL, Suite::LATTICE].into())];
+    assert_eq!((funded.accounts, funded.money), (1, Amount(10)));
 }
