@@ -150,7 +150,9 @@ impl Network {
 
     /// The task that commits a new block of `batch`.
     pub fn decide(&mut self, batch: Arc<Batch>) -> Task {
-        let batches = vec![batch];
+        // A leader leaves out an empty batch of its own.
+        let is_empty = batch.controls.is_empty() && batch.transfers.is_empty();
+        let batches = Vec::from_iter((!is_empty).then_some(batch));
         let block = self.build(&batches);
         Task::Commit { certificate: self.certify(&block), block, batches, votes: None }
     }
