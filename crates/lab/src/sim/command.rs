@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use super::versions::{Orders5, Version4};
-use super::{Finding, Inclusion, Promise, Schemes, Seed, Simulation, Trace};
+use super::{Aftershock, Finding, Inclusion, Promise, Schemes, Seed, Simulation, Trace};
 
 /// The most violations that a report lists.
 const MAX_LISTED: usize = 20;
@@ -72,6 +72,7 @@ pub struct Run {
     pub version_4: Version4,
     pub orders_5: Orders5,
     pub trial: Trial,
+    pub aftershock: Option<Aftershock>,
     /// Depends on the time and order of every event, and on the chain.
     pub fingerprint: u64,
 }
@@ -136,6 +137,7 @@ pub struct Summary {
     pub acknowledged: u64,
     pub simulated_seconds: u64,
     pub trial: Trial,
+    pub aftershocks: BTreeMap<Aftershock, u64>,
     pub fingerprint: String,
     pub failures: Vec<Failure>,
 }
@@ -183,6 +185,7 @@ impl Run {
         Self {
             finding: verdict.err(),
             trial: Trial::of(&world.judge.tried),
+            aftershock: world.aftershock,
             claimed_seats: requests.filter(|it| matches!(it, Request::Claim(..))).count() as u64,
             claimed_accounts: actions.filter(|it| matches!(it, Action::Claim { .. })).count()
                 as u64,
@@ -256,6 +259,7 @@ impl Summary {
         self.claimed_accounts += run.claimed_accounts;
         self.version_4.add(run.version_4);
         self.orders_5.add(run.orders_5);
+        run.aftershock.into_iter().for_each(|it| *self.aftershocks.entry(it).or_default() += 1);
         self.blocks += run.blocks;
         self.handovers += run.handovers;
         self.acknowledged += run.acknowledged;
@@ -312,6 +316,7 @@ impl std::fmt::Display for Summary {
         if let Some(fewest) = fewest_led {
             writeln!(f, "Honest validators led at least {fewest} of any 100 blocks.")?;
         }
+        writeln!(f, "Last faults: {:?}.", self.aftershocks)?;
         writeln!(f, "Fingerprint {fingerprint}.")
     }
 }

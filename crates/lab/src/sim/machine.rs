@@ -43,6 +43,8 @@ pub struct Machine {
     pub clock: Clock,
     /// A thread that now takes up to this long for each step.
     pub slow: Option<(Thread, Duration)>,
+    /// What its signer takes for each signature.
+    pub signing_time: Duration,
     pub operator: Operator,
     pub liar: Option<Liar>,
     pub process: Option<Process>,

@@ -4,6 +4,7 @@
 //! threads, disks, clocks and links. A seed draws a whole [`Run`] from it, or a test scripts one.
 
 mod admission;
+mod aftershocks;
 mod calm;
 mod clients;
 mod command;
@@ -30,6 +31,7 @@ mod versions;
 mod world;
 
 pub use self::versions::Orders5;
+pub use aftershocks::Aftershock;
 pub use command::{Args, Manner, Run, Summary};
 pub(crate) use disk::MemoryLog;
 pub use group::Group;

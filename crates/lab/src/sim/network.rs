@@ -131,6 +131,13 @@ impl Rule {
         })
     }
 
+    /// Only the replies of sync that carry the log of references.
+    pub fn of_log(self) -> Self {
+        self.only(|it| {
+            matches!(it, Message::Response(Response { reply: Reply::LogSegment(_), .. }))
+        })
+    }
+
     pub fn only(self, matches: impl Fn(&Message) -> bool + 'static) -> Self {
         Self { only: Some(Filter::Custom(Rc::new(matches))), ..self }
     }

@@ -186,7 +186,7 @@ impl Simulation {
         self.clients.bulk_percent = self.rng.one_of([0, 20, 60]);
         self.start(self.everyone());
         match self.storm().and_then(|()| self.calm()) {
-            Ok(()) => self.verify(Group::ALL),
+            Ok(()) => self.verify(Group::ALL).and_then(|()| self.draw_aftershock()),
             Err(violation @ Finding::Violation(..)) => Err(violation),
             // No promise can be broken yet, so every disk that holds a block must pass too.
             Err(early_end) => {

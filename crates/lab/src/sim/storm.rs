@@ -204,6 +204,7 @@ impl Simulation {
                 trace!(self, Story, "m{one} loses the end of its log of references");
                 own.cut(self.rng.number(0..=own.size()));
                 self.after(lasts, move |world| world.start(one));
+                self.impose_for(2 * lasts, Rule::lose(Group::ALL, one).of_log());
             }
         }
     }

@@ -21,6 +21,7 @@ use keyturn_storage::Pool;
 
 pub(super) use self::controls::SNAPSHOT_WORK;
 use self::links::Mesh;
+pub(super) use self::progress::PATIENCE;
 use self::progress::Watch;
 pub(super) use self::signer::{Remote, SharedSigner};
 use super::clients::Clients;
@@ -66,6 +67,8 @@ pub struct Simulation {
     pub(super) forger: Option<Forger>,
     /// Whether a seed's liars may fill blocks in its trial of P7.
     pub(super) has_full_blocks: bool,
+    /// The fault with which a seeded run has ended, if any.
+    pub(super) aftershock: Option<super::Aftershock>,
     /// The first finding ends the run.
     pub(super) finding: Option<Finding>,
     /// The actions that wait for their time.
@@ -149,6 +152,7 @@ impl Simulation {
             agenda: Agenda::default(),
             forger: None,
             has_full_blocks: true,
+            aftershock: None,
             finding: None,
             pending_calls: 0,
             dates: dates::Dates::new(seed),
@@ -185,6 +189,7 @@ impl Simulation {
             has_stale_mark: false,
             clock: Clock::TRUE,
             slow: None,
+            signing_time: Duration::ZERO,
             liar: None,
             signer: None,
             process: None,

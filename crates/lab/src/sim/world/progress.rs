@@ -13,7 +13,7 @@ use crate::sim::machine::Machine;
 
 /// The longest that a fit quorum may go without a new block. It covers new links, catching up, a
 /// restart's wait for the stall, and a timeout for each lying leader in a row.
-const PATIENCE: Duration = Duration::from_secs(30);
+pub(in crate::sim) const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Watch {

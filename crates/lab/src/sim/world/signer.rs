@@ -1,7 +1,7 @@
 //! A validator whose keys are in a signer, with an active node and a standby.
 //!
 //! The signer's guard and lease, and what a node does with their answers, are the product's. A
-//! request takes no time: it is answered, or it fails.
+//! request is answered or fails at once, and a slow signer then holds up the thread that asked.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -36,6 +36,8 @@ pub struct RemoteSigner {
     loses_lease: Group,
     /// Whether it has been started from a copy. Nothing else gives its guard a reason for doubt.
     was_copied: bool,
+    /// How often it has been asked to sign.
+    requests: u32,
 }
 
 pub struct SignerBackup {
@@ -76,6 +78,7 @@ impl Custodian for Connection {
         grounds: &[u8],
     ) -> Result<Vec<u8>, Unsigned> {
         let signer = &mut *self.signer.lock();
+        signer.requests += 1;
         let mut sign = || {
             anyhow::ensure!(!signer.cut_off.contains(self.machine), "it is cut off");
             let last_vote = signer.arbiter.votes().last().cloned();
@@ -122,6 +125,7 @@ impl Simulation {
             loses_reply: none,
             loses_lease: none,
             was_copied: false,
+            requests: 0,
         };
         let signer = Arc::new(Mutex::new(signer));
         [machine, standby]
@@ -204,6 +208,10 @@ impl Simulation {
     pub(in crate::sim) fn has_been_given_a_vote(&self, group: Group) -> bool {
         let mut remotes = group.filter_map(|machine| self.process(machine)?.remote.as_ref());
         remotes.any(|remote| remote.connection.has_voted.load(Relaxed))
+    }
+
+    pub(super) fn requests_to_signer(&self, machine: usize) -> u32 {
+        self.machines[machine].signer.as_ref().map_or(0, |signer| signer.lock().requests)
     }
 
     /// The machines whose keys are in a signer.
