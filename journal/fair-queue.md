@@ -36,5 +36,5 @@ One run with a climb, on a shared machine, kept 94% of a peak of 41,300 Ed25519 
 
 - **The p99 in an overload did not improve.** We had blamed the window's fixed floors. The next suspects are the room that nodes give on trust as an overload begins, and that the shortest batch is verified first, so long ones can expire. Neither was tested.
 - The code did not shrink. Leaders still choose a block's bytes by a plain round robin, and the API's reads keep their own queues.
-- Many addresses together can hold more than twice the window, since the reserves are bounded for each block.
+- Many addresses together could hold any multiple of the window, since the reserves were bounded only for each block. [That is fixed](bugs/many-addresses-outgrew-the-window.md).
 - A thin uplink's pause [after a burst](bugs/after-a-burst.md) comes from its outflow window, and not from unfair shares.

@@ -424,6 +424,9 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`keyturn status` said nothing while payments waited](status-hid-a-hold.md)
 - [`status` counted a stopped validator as voting](stopped-node-counted-as-voting.md)
 - [A restore that was stopped looked like damage](stopped-restore-looked-damaged.md)
+- [No seed drew four faults that halted real networks](faults-that-no-seed-drew.md)
+- [Many addresses together could hold any multiple of admission's window](many-addresses-outgrew-the-window.md)
+- [Liars that lead empty blocks make an honest node hand payments back](empty-blocks-cause-a-hand-back.md)
 - [Four stories held only by their seed](stories-that-held-by-their-seed.md)
 - [A stranger could show a rejection of someone else's payment](stranger-forged-a-rejection.md)
 - [A stream of transfers ends when its node skips to a snapshot](stream-ends-at-a-snapshot.md)

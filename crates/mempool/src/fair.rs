@@ -92,7 +92,13 @@ impl<K: Ord + Copy> FairQueue<K> {
 
     /// Gives each party its share of the next block.
     pub fn advance(&mut self) {
-        self.reserves = [0.0; 2];
+        self.advance_freeing(f64::INFINITY);
+    }
+
+    /// The same where items outlast blocks, and this `part` of the room has come free. Only that much may be
+    /// given beyond the room again, or ever new parties could hold ever more.
+    pub fn advance_freeing(&mut self, part: f64) {
+        self.reserves = self.reserves.map(|used| (used - part / 2.0).max(0.0));
         self.parties.retain(|_, party| party.silent_blocks < MEMORY_BLOCKS);
         // What all who wait have taken beyond their shares was room that nobody else wanted.
         let waiting = self.parties.values().filter(|party| party.is_waiting);

@@ -224,3 +224,21 @@ fn a_faulty_lane_cannot_get_an_honest_leaders_block_declined() {
         assert!(leader != 1 || network.header_at(open).round == Round(0), "block {open}");
     }
 }
+
+/// To the node, those blocks look just as if nobody heard it (journal/bugs/empty-blocks-cause-a-hand-back.md).
+#[test]
+#[should_panic(expected = "the payment was handed back")]
+fn known_limit_a_node_keeps_a_payment_while_liars_lead_empty_blocks() {
+    let mut network = beside([vec![1], vec![1000; 22]].concat(), 0, &[]);
+    let mut leaders = Vec::new();
+    let entry = 0;
+    let payment = network.pay_once_at(entry);
+    for _ in 0..7 {
+        leaders.push(network.leader(Round(0)));
+        network.corrupt(network.leader(Round(0)), [Tactic::Censor]);
+        network.run_until(network.height().next());
+    }
+    assert!(!leaders.contains(&entry) && network.outcome_of(payment).is_none(), "{leaders:?}");
+    network.run_until(network.height() + 3);
+    assert!(network.outcome_of(payment).is_some(), "the payment was handed back");
+}

@@ -22,6 +22,17 @@ fn a_batch_that_was_not_looked_up_is_not_executed() {
     bank.state.execute(Round(0), 0, Hash::default(), &[repeat]);
 }
 
+/// A read from an SSD takes longer than this, and such a repeat needs two.
+#[test]
+#[should_panic(expected = "it counts for only")]
+fn known_limit_a_repeat_that_only_the_log_shows_counts_as_the_waste_of_its_reads() {
+    let (bank, mut repeat) = late_repeat();
+    bank.look_up(&mut repeat);
+    bank.state.pre_verify_next([&mut repeat], std::time::Duration::MAX);
+    assert!(repeat.useful().is_zero() && !repeat.waste().is_zero());
+    assert!(repeat.waste().as_micros() >= 20, "it counts for only {:?}", repeat.waste());
+}
+
 #[test]
 fn an_index_that_lags_by_more_than_a_window_gives_no_answer() {
     let (bank, repeat) = late_repeat();

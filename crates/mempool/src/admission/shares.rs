@@ -90,7 +90,9 @@ pub struct Shares {
     pub total: Places,
     /// Only of clients that hold any.
     each: HashMap<Client, Places>,
-    pub queue: FairQueue<Client>,
+    queue: FairQueue<Client>,
+    /// Since the last block.
+    released: Places,
 }
 
 impl Shares {
@@ -125,6 +127,14 @@ impl Shares {
         if own.transfers == 0 {
             self.each.remove(&client);
         }
+        self.released = self.released + taken;
+    }
+
+    pub fn advance(&mut self, window: Places) {
+        let freed = std::mem::take(&mut self.released).part_of(window);
+        // With room in the window itself, nothing is held beyond it.
+        let has_room = self.total.part_of(window) < 1.0;
+        self.queue.advance_freeing(if has_room { f64::INFINITY } else { freed });
     }
 }
 
@@ -168,6 +178,19 @@ mod tests {
     }
 
     #[test]
+    fn ever_new_clients_get_no_more_beyond_the_window_than_blocks_free() {
+        let mut shares = Shares::default();
+        for number in 0..250 {
+            fill(&mut shares, client(number), 1);
+            shares.advance(WINDOW);
+        }
+        assert_eq!(shares.total.transfers, 200);
+        (0..20).for_each(|_| shares.release(client(0), Places::one(1)));
+        shares.advance(WINDOW);
+        assert_eq!(fill(&mut shares, client(250), 1), 10);
+    }
+
+    #[test]
     fn bulks_keep_out_no_single_payment_until_there_are_as_many_clients_as_places() {
         let (mut shares, bulk) = (Shares::default(), Places { transfers: 256, ..Places::one(1) });
         (0..6).for_each(|it| shares.take(client(it), bulk));
@@ -189,7 +212,7 @@ mod tests {
     fn a_bulk_that_is_larger_than_the_window_gets_in_beside_a_client_that_keeps_that_full() {
         let (mut shares, bulk) = (Shares::default(), Places { transfers: 256, ..Places::one(1) });
         let waited = (0..100).position(|_| {
-            shares.queue.advance();
+            shares.advance(WINDOW);
             fill(&mut shares, client(1), 1);
             shares.admits(client(2), bulk, WINDOW)
         });

@@ -130,7 +130,7 @@ impl Window {
         // The clients of a busy node that fails may all come here, and add nothing to the blocks.
         let moved = self.over.zip(carried, |own, all| own.max(all / 6));
         self.calm = moved + LEAST.zip(carried, usize::saturating_sub);
-        self.shares.queue.advance();
+        self.shares.advance(self.limit());
 
         let is_late = took >= wait / 2 && self.taken - self.outstanding().transfers < taken_then;
         self.load = match self.load {
