@@ -69,6 +69,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [The option for pruned references covered later holes too](allowed-hole-covered-later-payments.md)
 - [An atomic list with a redated member was called pruned](redated-list-was-called-pruned.md)
 - [A paid reference was called too old](paid-reference-was-called-too-old.md)
+- [An overloaded gateway spent its time on refusals](refusals-starved-a-gateway.md)
 - [A transaction got RJCT, and an older gateway then paid it](rejection-by-a-short-bic-was-not-final.md)
 - [`restore` called a good last copy useless](restore-refused-unsigned-bodies.md)
 - [A signed order was sent though its reference had paid with another time](signed-order-skipped-the-dated-check.md)

@@ -44,6 +44,11 @@ pub use self::token::Token;
 const MAX_HELD_BYTES: usize = 512 << 20;
 /// Open files that callers cannot take from the links to nodes, the keys and the log.
 const RESERVED_FILES: usize = 512;
+/// Open requests to pay, as many as a teller takes.
+const MAX_PAYMENTS: usize = 32_768;
+/// How long a further one waits for a place. A refusal costs half as much as a payment, so callers that
+/// are refused at once, and repeat, leave no time for the payments that would make room.
+const PLACE_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_READS: usize = 256;
 /// Requests to accept or decline a hold.
 const MAX_ENDS: usize = 16_384;
@@ -85,6 +90,7 @@ struct App {
     metrics: Metrics,
     times: Times,
     present: Present,
+    payments: Semaphore,
     reads: Semaphore,
     statements: Arc<Semaphore>,
     lists: Semaphore,
@@ -114,6 +120,7 @@ impl Gateway {
             ends: Semaphore::new(MAX_ENDS),
             queued_reads: Semaphore::new(MAX_READS),
             signing: Arc::default(),
+            payments: Semaphore::new(MAX_PAYMENTS),
             reads: Semaphore::new(MAX_READS),
             statements: Semaphore::new(MAX_STATEMENTS).into(),
             lists: Semaphore::new(MAX_LISTS),

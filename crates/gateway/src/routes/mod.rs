@@ -24,6 +24,7 @@ use axum::{Router, middleware};
 use keyturn_api::paths::{HEALTH, METRICS, OPENAPI, READY};
 use keyturn_serve::extract::connection;
 use keyturn_serve::routes as common;
+use tokio::time::timeout;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
@@ -31,7 +32,7 @@ use utoipa_axum::routes;
 
 use crate::refusal::Refusal;
 use crate::wire::ErrorBody;
-use crate::{App, paths};
+use crate::{App, PLACE_PATIENCE, paths};
 
 /// Every other path needs the token.
 const PUBLIC: [&str; 4] = [HEALTH, READY, METRICS, OPENAPI];
@@ -103,6 +104,12 @@ async fn admit(State(app): State<Arc<App>>, request: Request, next: Next) -> Res
         let _signing = (!parts.method.is_safe() && app.readiness.require_running().is_ok())
             .then(|| app.signing.clone());
         match connection(&parts).owe() {
+            Some(_owed) if parts.uri.path() == paths::PAYMENTS => {
+                match timeout(PLACE_PATIENCE, app.payments.acquire()).await {
+                    Ok(_place) => next.run(Request::from_parts(parts, body)).await,
+                    Err(_) => Refusal::busy("payments").into_response(),
+                }
+            }
             Some(_owed) => next.run(Request::from_parts(parts, body)).await,
             None => Refusal::busy("requests on connections of their own").into_response(),
         }

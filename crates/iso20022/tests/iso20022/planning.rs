@@ -236,7 +236,7 @@ fn a_payment_has_the_memo_by_which_release_0_4_knows_its_resend() {
 
 #[test]
 fn from_version_6_another_payment_under_an_old_uetr_is_not_called_settled() {
-    let bank = &Bank { version: ProtocolVersion(6), ..Bank::usual() };
+    let bank = &Bank { version: ProtocolVersion::V6, ..Bank::usual() };
     let first = &order(bank, TRANSFER);
     assert_eq!(after(first, bank, &edited("INV-1", "INV-2")), "none");
     assert_eq!(after(first, bank, &edited("TX-1", "TX-2").replace("Ann", "Anne")), "ACSC");
@@ -271,7 +271,7 @@ fn known_limit_before_version_6_another_payment_under_an_old_uetr_is_not_called_
 
 #[test]
 fn a_payment_with_no_mark_is_known_without_its_block() {
-    let (bank, text) = (&Bank { version: ProtocolVersion(6), ..Bank::usual() }, TRANSFER);
+    let (bank, text) = (&Bank { version: ProtocolVersion::V6, ..Bank::usual() }, TRANSFER);
     let (mut old, again) = (order(bank, text), bank.only(text));
     old.details.memo = Memo::new(b"EUR 12.5 BBBBFRPPXXX").unwrap();
     let first = Proved { id: old.id(), ..proved(Outcome::Settled) };

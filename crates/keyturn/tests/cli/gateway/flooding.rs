@@ -1,12 +1,14 @@
-//! Callers that ask for much, and read nothing.
+//! Callers that ask for too much.
+
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use reqwest::Method;
 use serde_json::json;
 
 use super::iso20022::{start, statuses};
-use super::{ok, orders};
-use crate::support::{ask, quick};
+use super::{Gateway, ok, orders, refused};
+use crate::support::{ask, quick, until};
 use crate::wallets::with_bank;
 
 /// As docs/gateway.md says.
@@ -78,4 +80,38 @@ fn no_route_lets_a_caller_that_reads_nothing_take_memory_or_shut_others_out() {
         let taken = gateway.metric("peak_resident_bytes");
         assert!(taken < MOST_MEMORY, "{route} took {} MiB", taken >> 20);
     }
+}
+
+#[test]
+fn a_payment_past_the_limit_waits_for_a_place_before_it_hears_busy() {
+    const PLACES: u64 = 32_768;
+    let (sandbox, net) = with_bank(&quick(1));
+    let (gateway, order) = (Gateway::start(&sandbox, "--from bank"), orders(&sandbox));
+    net.pause(&[0]).unwrap();
+    let callers =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+    for connection in 0..8 {
+        let client =
+            reqwest::Client::builder().no_proxy().tls_certs_only([]).http2_prior_knowledge();
+        let request = client.build().unwrap().post(format!("{}/v1/payments", gateway.url));
+        let request =
+            request.bearer_auth(&gateway.token).json(&order(&format!("P{connection}"), 1));
+        for request in (0..PLACES / 8).map(|_| request.try_clone().unwrap()) {
+            callers.spawn(async move {
+                loop {
+                    drop(request.try_clone().unwrap().send().await);
+                }
+            });
+        }
+    }
+    until("it is full", || gateway.metric("waiting_payments") == PLACES);
+    until("a further one is refused", || {
+        let (start, answer) = (Instant::now(), gateway.pay(&order("late", 1)));
+        assert!(start.elapsed() >= Duration::from_secs(2), "it did not wait: {answer:?}");
+        // A place comes free whenever a payment has waited in vain.
+        answer.0 != 504 && refused(429, "busy", answer).is_object()
+    });
+    drop(callers);
+    net.resume(&[0]).unwrap();
+    until("it pays again", || gateway.pay(&order("late", 1)).0 == 200);
 }
