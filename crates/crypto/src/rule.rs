@@ -80,6 +80,8 @@ pub enum Rule {
     BoundedLog,
     /// A block has only so many outcomes that a window's references fit in memory.
     BoundedReferences,
+    /// Every node can be asked for its clock, so that a late message does not pass for a slow clock.
+    TimedClocks,
 }
 
 impl Rule {
@@ -120,7 +122,8 @@ impl Rule {
             | Self::HonouredQuotas
             | Self::ReservedHolds
             | Self::BoundedLog
-            | Self::BoundedReferences => ProtocolVersion::V6,
+            | Self::BoundedReferences
+            | Self::TimedClocks => ProtocolVersion::V6,
         }
     }
 }

@@ -105,6 +105,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Consensus::Feed(Feed::Column { from: Height(1), but: vec![7] }),
         Consensus::Vouch(vec![7]),
         Consensus::Clock { wall_ms: 7 },
+        Consensus::AskClock { asked_ms: 7 },
+        Consensus::TimedClock { asked_ms: 7, wall_ms: 8 },
         Consensus::Want(Want::Drafted(vec![7])),
     ];
     messages.map(|message| encode(&Message::Consensus(message))).into()

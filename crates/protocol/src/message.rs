@@ -71,6 +71,14 @@ pub enum Consensus {
     Clock {
         wall_ms: u64,
     } = 17,
+    /// From protocol version 6 on, asks for the receiver's wall clock. It holds the sender's monotonic one.
+    AskClock {
+        asked_ms: u64,
+    } = 18,
+    TimedClock {
+        asked_ms: u64,
+        wall_ms: u64,
+    } = 19,
 }
 
 impl Consensus {

@@ -81,7 +81,9 @@ impl Kind {
             Consensus::Certificate(_) => Self::Certificate,
             Consensus::Batch(_) => Self::Batch,
             Consensus::Inquiry(_) | Consensus::Answer(_) => Self::Recovery,
-            Consensus::Clock { .. } => Self::Clock,
+            Consensus::Clock { .. } | Consensus::AskClock { .. } | Consensus::TimedClock { .. } => {
+                Self::Clock
+            }
             _ => Self::Other,
         }
     }

@@ -70,6 +70,8 @@ fn messages() -> Vec<Message> {
         Consensus::Feed(Feed::Column { from: Height(3), but: vec![7] }),
         Consensus::Vouch(vec![7, 8]),
         Consensus::Clock { wall_ms: 7 },
+        Consensus::AskClock { asked_ms: 7 },
+        Consensus::TimedClock { asked_ms: 7, wall_ms: 8 },
         Consensus::Answer(Box::new(report.sign(&Hash([5; 32]), &signer(0, Suite::CLASSICAL)))),
     ];
     let (headers, next_committee) = (Vec::new(), Hash([4; 32]));

@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keyturn_chain::{Committee, ValidatorId};
+use keyturn_crypto::Rule;
 
-use super::tuning::{CLOCK_SPREAD, CLOCK_STEP, RETELL_CLOCK_EVERY, TELL_CLOCK_EVERY};
+use super::tuning::{CLOCK_SPREAD, CLOCK_STEP, RETELL_CLOCK_EVERY, TELL_CLOCK_EVERY, ms};
 use crate::effects::{EVERYONE, Effects, to};
 use crate::executor::Now;
 use crate::{Consensus, To};
@@ -38,6 +39,9 @@ pub struct Clocks {
     me: Option<ValidatorId>,
     /// Those of the linked validators.
     peers: BTreeMap<ValidatorId, Reading>,
+    /// What peers have told unasked, and what they have asked, since the last turn.
+    untimed: BTreeMap<ValidatorId, Reading>,
+    questions: BTreeMap<ValidatorId, u64>,
     common: Option<Reading>,
     /// Whether the clocks heard are a quorum's.
     hears_quorum: bool,
@@ -57,12 +61,44 @@ impl Clocks {
     }
 
     pub fn note_peer(&mut self, peer: ValidatorId, wall_ms: u64, now: Duration) {
-        self.peers.insert(peer, Reading::new(wall_ms, now));
-        self.weighed_in = None;
+        self.untimed.insert(peer, Reading::new(wall_ms, now));
+    }
+
+    pub fn note_question(&mut self, peer: ValidatorId, asked_ms: u64) {
+        self.questions.insert(peer, asked_ms);
+    }
+
+    pub fn note_answer(
+        &mut self,
+        peer: ValidatorId,
+        (asked_ms, wall_ms): (u64, u64),
+        now: Duration,
+    ) {
+        if now.checked_sub(ms(asked_ms)).is_some_and(|took| took <= CLOCK_SPREAD) {
+            self.untimed.remove(&peer);
+            self.peers.insert(peer, Reading::new(wall_ms, now));
+            self.weighed_in = None;
+        }
+    }
+
+    /// A delay can only make a clock look slow. So one that does counts only by a timely answer.
+    fn take_untimed(&mut self, can_ask: bool, fx: &mut Effects) {
+        for (peer, clock) in std::mem::take(&mut self.untimed) {
+            self.weighed_in = None;
+            if !can_ask || clock > self.own || clock.is_within(CLOCK_SPREAD, self.own) {
+                self.peers.insert(peer, clock);
+                continue;
+            }
+            if self.peers.get(&peer).is_some_and(|held| !held.is_within(CLOCK_SPREAD, clock)) {
+                self.peers.remove(&peer);
+            }
+            fx.send(to(peer), Consensus::AskClock { asked_ms: fx.now.as_millis() as u64 });
+        }
     }
 
     pub fn forget(&mut self, peer: ValidatorId) {
         self.peers.remove(&peer);
+        self.untimed.remove(&peer);
         self.weighed_in = None;
     }
 
@@ -81,6 +117,15 @@ impl Clocks {
         for to in self.untold.drain(..).filter(|_| me.is_some()) {
             fx.send(to, Consensus::Clock { wall_ms: self.own.wall_ms(fx.now) });
         }
+        for (peer, asked_ms) in
+            std::mem::take(&mut self.questions).into_iter().filter(|_| me.is_some())
+        {
+            fx.send(
+                to(peer),
+                Consensus::TimedClock { asked_ms, wall_ms: self.own.wall_ms(fx.now) },
+            );
+        }
+        self.take_untimed(committee.version.has(Rule::TimedClocks), fx);
         if self.weighed_in.replace(committee.number) != Some(committee.number) {
             let mut heard = self.peers.clone();
             heard.extend(me.map(|me| (me, self.own)));

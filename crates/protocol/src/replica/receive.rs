@@ -98,6 +98,10 @@ impl Replica {
             (Consensus::Clock { wall_ms }, _) => {
                 self.cx.clocks.note_peer(id, wall_ms, self.cx.fx.now)
             }
+            (Consensus::AskClock { asked_ms }, _) => self.cx.clocks.note_question(id, asked_ms),
+            (Consensus::TimedClock { asked_ms, wall_ms }, _) => {
+                self.cx.clocks.note_answer(id, (asked_ms, wall_ms), self.cx.fx.now)
+            }
             (Consensus::Draft(draft), _) => {
                 self.relay_lead(Item::Draft(id, draft.clone()));
                 self.note_draft(id, draft);

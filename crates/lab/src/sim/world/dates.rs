@@ -135,13 +135,20 @@ impl Simulation {
     }
 
     /// A liar that equivocates tells each peer a clock of its own, or none.
-    pub(super) fn tell_clock_as_liar(&mut self, from: usize, receivers: Group, own_ms: u64) {
+    pub(super) fn tell_clock_as_liar(
+        &mut self,
+        from: usize,
+        receivers: Group,
+        (asked_ms, own_ms): (Option<u64>, u64),
+    ) {
         let (equivocates, now) = (self.uses(from, Tactic::Equivocate), self.wall_ms());
         let lies = [0, now - 9_000, own_ms, now + 9_000, u64::MAX];
         for to in receivers {
             let wall_ms = if equivocates { self.dates.rng.one_of(lies) } else { own_ms };
             if !(equivocates && self.dates.rng.percent(20)) {
-                self.transmit(from, to, &Message::Consensus(Consensus::Clock { wall_ms }));
+                let timed = asked_ms.map(|asked_ms| Consensus::TimedClock { asked_ms, wall_ms });
+                let told = timed.unwrap_or(Consensus::Clock { wall_ms });
+                self.transmit(from, to, &Message::Consensus(told));
             }
         }
     }

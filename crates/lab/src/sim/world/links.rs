@@ -223,7 +223,9 @@ impl Simulation {
             self.check(self.judge.sent(machine.validator, &machine.disk.log, &message));
             self.transmit(from, receivers, &message);
         } else if let Message::Consensus(Consensus::Clock { wall_ms }) = message {
-            self.tell_clock_as_liar(from, receivers, wall_ms);
+            self.tell_clock_as_liar(from, receivers, (None, wall_ms));
+        } else if let Message::Consensus(Consensus::TimedClock { asked_ms, wall_ms }) = message {
+            self.tell_clock_as_liar(from, receivers, (Some(asked_ms), wall_ms));
         } else {
             self.send_as_liar(from, receivers, message);
         }

@@ -431,8 +431,26 @@ fn the_judge_sees_the_clock_of_a_block_that_it_reads_from_a_disk() {
 
 #[test]
 #[should_panic(expected = "dates: the time of block")]
-fn known_limit_right_clocks_give_the_right_time_though_their_messages_are_late() {
-    let mut network = in_version(ProtocolVersion::V5, 4, &[]);
+fn known_limit_before_version_6_right_clocks_give_the_right_time_though_their_messages_are_late() {
+    date_beside_late_clock_messages(ProtocolVersion::V5);
+}
+
+#[test]
+fn right_clocks_give_the_right_time_though_their_messages_are_late() {
+    date_beside_late_clock_messages(ProtocolVersion::V6);
+}
+
+#[test]
+fn wrong_clocks_that_learn_the_common_time_by_asking_cost_no_round() {
+    let mut network = in_version(ProtocolVersion::V6, 7, &[DAY_MS, -DAY_MS]);
+    network.start(0..7);
+    network.run_until(Height(150));
+    assert!((9..150).all(|height| network.header_at(Height(height)).round == Round(0)));
+    assert!(error(&network) < seconds(1));
+}
+
+fn date_beside_late_clock_messages(version: ProtocolVersion) {
+    let mut network = in_version(version, 4, &[]);
     network.impose(Rule::new(ALL, ALL, Effect::Lag(seconds(120))).of_kinds([Kind::Clock]));
     network.start(0..4);
     network.run_for(seconds(280));
