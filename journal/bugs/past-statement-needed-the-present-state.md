@@ -6,6 +6,6 @@
 
 **Fix.** Both call `Light::terms_since`, which takes any proved state from the statement's last block on. The command's second light client is gone.
 
-**Left.** A period that ends at a date still needs the present block, or `--allow-stale`.
+A period that ended at a date failed too, since it asked for the present block. If nodes are stalled, their last block now does, provided that it lies past the period's end.
 
-**Test.** `a_past_statement_is_given_by_a_validator_that_has_restarted_in_a_halt`.
+**Tests.** `a_past_statement_is_given_by_a_validator_that_has_restarted_in_a_halt` and `a_past_period_is_given_by_its_dates_in_a_halt`.

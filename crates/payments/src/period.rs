@@ -76,6 +76,7 @@ impl Period {
         // A range that ends in the past is as true on a halted chain, so it needs no current tip.
         let tip = match self.to {
             Some(End::Height(to)) if light.time(to).await.is_ok() => light.height().max(to),
+            Some(End::Date(last)) => tip_for(light, last.millis(&self.zone)?.end).await?,
             _ => light.present().await?.height,
         };
         let no_block = || Error::bad_input("no block has a time in that period");
@@ -107,6 +108,18 @@ impl Period {
         }
         Ok(Heights { from, to, is_closed })
     }
+}
+
+/// The present height. In a halt, any block will do that shows a period to have ended at `end_ms`.
+async fn tip_for(light: &Light, end_ms: u64) -> Result<Height> {
+    let error = match light.present().await {
+        Err(error) if error.code() == "stalled" || error.code() == "catching_up" => error,
+        present => return Ok(present?.height),
+    };
+    // It verifies the nodes' last block before it calls that stale.
+    drop(light.tip().await);
+    let last = light.newest().filter(|it| end_ms <= it.time_ms.min(now_ms()));
+    Ok(last.ok_or(error)?.height)
 }
 
 /// This machine's clock, in milliseconds since 1970.

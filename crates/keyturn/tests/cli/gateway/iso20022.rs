@@ -515,3 +515,17 @@ fn a_past_statement_is_given_by_a_validator_that_has_restarted_in_a_halt() {
     assert_eq!(texts(&camt, &[r#"Amt Ccy="EUR""#]), "0.00 10.00 10.00");
     assert_eq!(sandbox.ok(&format!("account statement bank --to {to}"))["closing_balance"], "1000");
 }
+
+#[test]
+fn a_past_period_is_given_by_its_dates_in_a_halt() {
+    let (sandbox, net) = with_bank(&quick(2));
+    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
+    let end = format_time(gateway.read("/v1/account")["time"].as_u64().unwrap() + 1);
+    wait_blocks(&net, 0, 3);
+    net.kill(&[1]).unwrap();
+    until("the halt shows", || gateway.get("/readyz").0 == 503);
+    let statement = gateway.read(&format!("/v1/statement?to={end}"));
+    assert_eq!((&statement["closed"], &statement["count"]), (&true.into(), &1.into()));
+    assert_eq!(sandbox.ok(&format!("account statement bank --to-date {end}"))["closed"], true);
+    refused(503, "stalled", gateway.get(&format!("/v1/statement?to={}", format_time(now_ms()))));
+}
