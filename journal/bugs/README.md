@@ -169,6 +169,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [One peer's low height cleared the mark of a validator that is a quorum by itself](laggard-clears-a-heavy-validators-mark.md)
 - [A node that lagged refused the resend of a settled payment](lagging-node-refuses-a-resend.md)
 - [Late messages passed for slow clocks](late-clock-messages.md)
+- [A forger's lie got the true validator banned from sync](ban-outlasted-the-forger.md)
 - [Blocks kept missing the lane of a far or badly linked validator](lane-that-blocks-miss.md)
 - [Every node could prune the last copy](last-copy-pruned.md)
 - [An equivocation was not reported if its second vote came late](late-equivocation.md)

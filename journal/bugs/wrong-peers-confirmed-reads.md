@@ -14,4 +14,4 @@ We weighed giving grace only to the keys of the committee just before. With shor
 
 **Cost.** Just after a seat has moved, its validator confirms no read until it has signed a commit. A follower whose listed validators are all down needs a third of the weight.
 
-**What is left.** A vacant seat has no height to go by. Forged genesis keys can still get the true validators of the same ids banned from a new node's sync for 60 s.
+**What is left.** A vacant seat has no height to go by. Forged genesis keys could also [get the true validators banned](ban-outlasted-the-forger.md) from a new node's sync.

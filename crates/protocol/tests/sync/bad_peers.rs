@@ -1,5 +1,7 @@
 //! A peer that lies, stalls or leaves costs only time.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use keyturn_chain::{Certificate, Height, decode, encode};
@@ -223,4 +225,42 @@ fn a_node_whose_snapshot_fails_halfway_goes_on_by_bodies() {
     assert!(node.asked.iter().any(|(_, ask)| matches!(ask, Ask::Part { index: 1, .. })));
     assert_eq!(node.committed_heights(), (26..=300).collect::<Vec<_>>());
     assert!(node.tips.is_sorted_by(|earlier, later| earlier.height < later.height));
+}
+
+/// A node syncs from a liar alone until it has given that up. The liar stops once the cell is cleared.
+fn after_a_lie() -> (Node, Rc<Cell<bool>>) {
+    let ((genesis, source), lies) = (&*LONG, Rc::new(Cell::new(true)));
+    let (mut node, is_lying) =
+        (Node::start(genesis, MemoryChain::new(genesis), settings()), lies.clone());
+    node.link_with(source, Height(205), move |mut response| {
+        if let (Reply::Next { stretches, .. }, true) = (&mut response.reply, is_lying.get()) {
+            stretches.iter_mut().flat_map(|it| &mut it.headers).for_each(|it| it.time_ms += 1);
+        }
+        Some(response)
+    });
+    node.run_for(Duration::from_secs(1));
+    assert_eq!(node.disk.extent().headers, Height::GENESIS);
+    node.tell(Task::PeerGone(peer(0)));
+    node.run_for(ROUND_TRIP);
+    node.tell(Task::PeerAt(peer(0), Height(205)));
+    (node, lies)
+}
+
+#[test]
+fn a_validator_is_asked_though_a_forger_of_its_old_keys_has_lied_under_its_name() {
+    let (mut node, lies) = after_a_lie();
+    lies.set(false);
+    let took = node.catch_up_with(&LONG.1);
+    assert!(took < Duration::from_secs(10), "{took:?}");
+}
+
+#[test]
+fn a_liar_that_links_again_is_asked_only_if_no_other_peer_can_answer() {
+    let (mut node, _) = after_a_lie();
+    node.link(&LONG.1);
+    let before = node.asked.len();
+    node.catch_up_with(&LONG.1);
+    let of_the_liar = node.asked[before..].iter().filter(|(asked, _)| *asked == peer(0));
+    // A survey of snapshots goes to all.
+    assert_eq!(Vec::from_iter(of_the_liar.filter(|(_, ask)| *ask != Ask::Holdings)), [] as [&_; 0]);
 }

@@ -159,7 +159,11 @@ impl Peers {
     }
 
     pub fn claim(&mut self, peer: Peer, height: Height) {
-        let source = self.sources.entry(peer).or_default();
+        // A new link may lead to the true validator, after a forger of its old keys has lied under its name.
+        let source = self.sources.entry(peer).or_insert_with(|| {
+            let doubted_until = self.banned.remove(&peer).unwrap_or_default();
+            Source { doubted_until, ..Source::default() }
+        });
         // A peer that is catching up holds more headers than it has executed.
         let headers = source.holdings.as_ref().map(|(holdings, _)| holdings.extent.headers);
         source.claim = height.max(headers.unwrap_or_default());
