@@ -26,7 +26,7 @@ Stolen keys can now keep a rotation from taking effect, by a decline. They could
 Release 0.4.0 refuses a version that it does not know, in its clients too. Its program and its Python client both said so for a new genesis, and its program for a raised network.
 The default could have stayed at 5, but every new network would then have these bugs until someone thought of a proposal. So the changelog has the step, as it had for version 5.
 
-The data directory's fence rises with the first committee of version 6. Otherwise a refused start of 0.3 would [cost the signing record](bugs/old-build-rewrites-the-record.md).
+The data directory's fence rises with the first committee of version 6, and a damaged one is mended to the newest committee's level. Otherwise a refused start of 0.3 would [cost the signing record](bugs/old-build-rewrites-the-record.md).
 
 ## What was left out
 

@@ -153,10 +153,30 @@ fn a_directory_on_version_6_stops_earlier_releases_before_they_rewrite_the_recor
     assert_eq!([5, 6].map(fence_in), [2, 3]);
 }
 
+#[test]
+#[cfg(feature = "protocol-2")]
+fn the_raise_to_version_6_lifts_the_fence_and_damage_does_not_lower_it() {
+    use crate::operators::{activation, pass};
+
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&crate::support::at_version(5, quick(1)));
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 6"));
+    net.stop(&[0]).unwrap();
+    let fence = net.home(0).data_dir().join(FENCE);
+    let raised = fs::read(&fence).unwrap();
+    assert_eq!(raised[12], 3);
+    fs::write(&fence, "damaged").unwrap();
+    start_until_voting(&net);
+    assert_eq!(fs::read(&fence).unwrap(), raised);
+}
+
+#[cfg(feature = "protocol-2")]
+const FENCE: &str = "sealed/999999999999.sealed";
+
 /// The format version of a data directory whose network was founded on this protocol `version`.
 #[cfg(feature = "protocol-2")]
 fn fence_in(version: u16) -> u8 {
     let sandbox = Sandbox::new();
     let data = sandbox.network(&crate::support::at_version(version, quick(1))).home(0).data_dir();
-    fs::read(data.join("sealed/999999999999.sealed")).unwrap()[12]
+    fs::read(data.join(FENCE)).unwrap()[12]
 }

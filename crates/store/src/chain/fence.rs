@@ -33,40 +33,42 @@ const NEWEST_PROTOCOL_OF_0_4: ProtocolVersion = ProtocolVersion::V5;
 pub(super) struct Fence {
     path: PathBuf,
     preamble: Preamble,
+    /// It was mended to the lowest version, so its opener must raise it for the newest committee.
+    pub was_damaged: bool,
 }
 
 impl Fence {
     /// Refuses a directory of a later version, and mends a damaged fence.
     pub fn open(data: &Path, network: Hash) -> io::Result<Self> {
         let folder = Folder::new(data, network, SEALED);
-        let fence = Self { path: folder.path(FENCE_NUMBER), preamble: folder.preamble };
-        if fence.path.exists() {
-            fence.raise(AFTER_0_2)?;
-        }
+        let (path, preamble) = (folder.path(FENCE_NUMBER), folder.preamble);
+        let mut fence = Self { path, preamble, was_damaged: false };
+        fence.was_damaged = fence.path.exists() && fence.raise(AFTER_0_2)?;
         Ok(fence)
     }
 
     /// Raises it above the releases that cannot read the blocks and votes of `committee`.
     pub fn raise_for(&self, committee: &Committee) -> io::Result<()> {
         match committee.version {
-            version if version > NEWEST_PROTOCOL_OF_0_4 => self.raise(AFTER_0_4),
-            version if version > NEWEST_PROTOCOL_OF_0_2 => self.raise(AFTER_0_2),
+            version if version > NEWEST_PROTOCOL_OF_0_4 => self.raise(AFTER_0_4).map(drop),
+            version if version > NEWEST_PROTOCOL_OF_0_2 => self.raise(AFTER_0_2).map(drop),
             _ => Ok(()),
         }
     }
 
-    fn raise(&self, least: u16) -> io::Result<()> {
+    /// Returns whether it had to write.
+    fn raise(&self, least: u16) -> io::Result<bool> {
         let found = durable::if_present(fs_err::read(&self.path))?.unwrap_or_default();
         let bytes = |version| self.preamble.of_version(version).to_bytes();
         match (AFTER_0_2..=AFTER_0_4).find(|&version| found == bytes(version)) {
-            Some(version) if version >= least => return Ok(()),
+            Some(version) if version >= least => return Ok(false),
             Some(_) => {}
             None => {
                 self.preamble.require_owner(&self.path, &found)?;
                 self.preamble.starts(&self.path, &found)?;
             }
         }
-        durable::replace(&self.path, &bytes(least))
+        durable::replace(&self.path, &bytes(least)).map(|()| true)
     }
 }
 
@@ -74,6 +76,6 @@ impl ChainStore {
     /// Makes release 0.2 refuse this directory for good. Call it before the first write that
     /// release 0.2 would misread. A newer protocol version does so by itself.
     pub fn shut_out_release_0_2(&self) -> io::Result<()> {
-        self.0.fence.raise(AFTER_0_2)
+        self.0.fence.raise(AFTER_0_2).map(drop)
     }
 }

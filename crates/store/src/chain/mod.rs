@@ -167,6 +167,11 @@ impl ChainStore {
         let headers = Headers::open(data, network, epochs, Arc::clone(&handovers), sealed)?;
         mark.infer_if_absent(&headers, epochs)?;
         fence.raise_for(&genesis.committee())?;
+        if fence.was_damaged
+            && let Ok(Some(newest)) = handovers.get(handovers.newest())
+        {
+            fence.raise_for(&newest.committee)?;
+        }
         let bodies = Bodies::open(data, network, epochs, headers.tip(), mark.at_start().headers)?;
         let needs = KeyNeeds::open(data, network);
         let key_files = Arc::new(KeyFiles::open(Folder::new(data, network, ACCOUNT_KEYS), needs)?);
