@@ -17,6 +17,9 @@ It was needed, so each height lost its fast rounds, the timeouts grew, and a slo
 | Keep the parent's time after any failed slow round | It shortens the stall, and misdates more payments |
 | Voters refuse payments under an old time in every round | It can halt the chain. Leaders of earlier releases name payments there, and expiries count as payments, which no leader can leave out |
 
+**What failed.** The leader first passed the prepares once. In seed 37000155 the voter had yet to enter that round, dropped them, and the height took 26 s. The leader now passes them up to five times, with waits that double.
+`a_voter_in_doubt_that_misses_the_first_prepares_of_its_leader_gets_them_again` failed before.
+
 **Cost.** A voter that hears few clocks gives a wrong leader a short wait, where it skipped at once. Payments miss a block that keeps an old time. They would wait for as long as every height took more than seven rounds beside a slow clock.
 
 **Tests.** `a_needed_voter_with_a_slow_clock_and_a_lost_link_costs_no_slow_round` and `an_honest_leader_puts_no_payment_under_a_time_that_it_knows_to_be_old` failed before.

@@ -162,6 +162,9 @@ pub const RETELL_CLOCK_EVERY: Duration = ms(1000);
 pub const CLOCK_SPREAD: Duration = ms(10_000);
 /// How far off a voter lets a leader's clock be: twice what an honest leader allows itself.
 pub const CLOCK_SLACK: Duration = CLOCK_SPREAD.saturating_mul(2);
+/// How often a leader shows a round's prepares to voters in doubt. The waits double, and last about as
+/// long as those voters' patience.
+pub const REASSURANCES: u32 = 5;
 /// Before protocol version 5, blocks take no payments while their time is this far behind, on top of the
 /// blocks that it always trails by. It is more than twice what a voter allows a leader's clock.
 pub const LEAST_TIME_LAG: Duration = ms(45_000);

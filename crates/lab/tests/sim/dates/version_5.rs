@@ -177,6 +177,21 @@ fn a_needed_voter_with_a_slow_clock_and_a_lost_link_costs_no_slow_round() {
     }
 }
 
+/// The voter drops prepares that come before it has entered their round.
+#[test]
+fn a_voter_in_doubt_that_misses_the_first_prepares_of_its_leader_gets_them_again() {
+    let mut network = with_a_slow_clock_beside_a_lost_link();
+    let seen = std::cell::RefCell::new(std::collections::BTreeSet::new());
+    network.impose(Rule::lose(0, 2).only(move |message| {
+        let Message::Consensus(Consensus::Relayed(items)) = message else { return false };
+        seen.borrow_mut().insert(items[0].phase())
+    }));
+    for _ in 0..20 {
+        network.run_until(network.height().next());
+        assert!(network.header_at(network.height()).round < Round(6));
+    }
+}
+
 /// Pays after a day's halt, while no proposal below `round` arrives. Returns the error of its date.
 fn pay_after_a_halt(mut network: Simulation, round: Round) -> Duration {
     network.launch_late(DAY);

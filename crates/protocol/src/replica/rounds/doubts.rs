@@ -8,7 +8,7 @@ use super::{Offered, Rounds};
 use crate::broadcast::{Item, Phase, Step, send_bundled};
 use crate::replica::Context;
 use crate::replica::dating::Date;
-use crate::replica::tuning::silence;
+use crate::replica::tuning::{REASSURANCES, silence};
 
 impl Rounds {
     /// Takes a date that is in doubt once a third of the weight has prepared its block, since one of
@@ -23,17 +23,21 @@ impl Rounds {
     }
 
     /// Such a voter may have no link to that third. So a leader whose round stands still passes their
-    /// prepares to the peers that have not prepared, and whose clocks differ from its own.
+    /// prepares to the peers that have not prepared, and whose clocks differ from its own. It does so again
+    /// after ever longer waits, since such a peer may have yet to enter the round.
     pub(super) fn reassure(&mut self, cx: &mut Context) {
-        let is_due = Some(self.leader(self.round)) == cx.me && self.reassured != Some(self.round);
+        let is_due = Some(self.leader(self.round)) == cx.me && self.reassurances < REASSURANCES;
         let Some(Offered { proposal, .. }) = self.justified().filter(|_| is_due) else { return };
         if cx.clocks.dissenters().next().is_none()
             || !self.is_vouched_for(proposal)
-            || !cx.fx.reached(self.heard_at + silence(cx.pacemaker.to_prepared.typical()))
+            || !cx.fx.reached(
+                self.heard_at
+                    + silence(cx.pacemaker.to_prepared.typical()) * (1 << self.reassurances),
+            )
         {
             return;
         }
-        self.reassured = Some(self.round);
+        self.reassurances += 1;
         let (committee, prepare) = (&self.vote_set.committee, self.prepare_of(proposal));
         let preparers = self.vote_set.preparers(proposal.block);
         let votes = preparers.iter().flat_map(|id| self.vote_set.statements_of(*id));

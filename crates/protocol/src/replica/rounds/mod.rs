@@ -69,8 +69,8 @@ pub struct Rounds {
     /// Whether some lanes have cut.
     has_cuts: bool,
     gave_up: Option<Round>,
-    /// The last round whose prepares this node has shown to those who may doubt its block's date.
-    reassured: Option<Round>,
+    /// How often this node has shown the round's prepares to those who may doubt its block's date.
+    reassurances: u32,
 }
 
 impl Rounds {
@@ -92,7 +92,7 @@ impl Rounds {
             draft: None,
             has_cuts: false,
             gave_up: None,
-            reassured: None,
+            reassurances: 0,
         }
     }
 
@@ -239,6 +239,7 @@ impl Rounds {
                 Action::ForgetEarlierIds => cx.fx.gated().forgets_earlier_ids = true,
                 Action::Enter { round, prepared } => {
                     (self.round, self.entered, self.expects_commit) = (round, cx.fx.now, prepared);
+                    self.reassurances = 0;
                     let wait = if prepared { cx.pacemaker.commit_wait() } else { Duration::ZERO };
                     self.starts = cx.pacemaker.due.max(cx.fx.now + wait);
                     if self.vote_set.certificates.skips_between(None, round) {
