@@ -171,6 +171,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Late messages passed for slow clocks](late-clock-messages.md)
 - [A forger's lie got the true validator banned from sync](ban-outlasted-the-forger.md)
 - [Restarted validators vote late under heavy load, and one once had no state](late-returns-under-load.md)
+- [A second process of one validator postponed a change for good](second-process-postponed-a-change.md)
 - [Blocks kept missing the lane of a far or badly linked validator](lane-that-blocks-miss.md)
 - [Every node could prune the last copy](last-copy-pruned.md)
 - [An equivocation was not reported if its second vote came late](late-equivocation.md)

@@ -4,6 +4,7 @@ use keyturn_chain::control::view::Stage;
 use keyturn_chain::{Height, ValidatorId};
 use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
 use keyturn_lab::sim::{Effect, Group, Rule, Setup, Simulation};
+use keyturn_protocol::{Consensus, Message};
 
 use crate::{running_with, seconds};
 
@@ -161,4 +162,17 @@ fn a_switch_waits_for_a_node_that_cannot_judge_payments() {
         assert_eq!(network.suite_at(activation + EPOCH), Suite::HYBRID);
         network.audit();
     }
+}
+
+#[test]
+fn a_needed_member_counts_by_its_votes_though_a_second_process_says_that_it_does_not_vote() {
+    let mut network = of_version_5(1, vec![1, 1, 1, 2]);
+    network.register_keys(0..4, Scheme::ML_DSA_65);
+    network.schedule(Suite::HYBRID, ACTIVATION);
+    while network.height() < ACTIVATION {
+        let presence = Consensus::Presence { height: network.height(), voting: false };
+        network.transmit(3, 0..3, &Message::Consensus(presence));
+        network.run_for(seconds(1) / 100);
+    }
+    assert_eq!(network.suite_at(ACTIVATION), Suite::HYBRID);
 }

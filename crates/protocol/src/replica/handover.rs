@@ -7,6 +7,7 @@ use keyturn_governance::Summons;
 use keyturn_ledger::Bundle;
 
 use super::Replica;
+use super::peers::Link;
 use crate::Offer;
 
 /// What this process has said to candidates.
@@ -79,8 +80,10 @@ impl Replica {
             return None;
         }
         let has_accepted = self.answers.accepted == Some(summons.candidate());
+        // A machine that a validator has left says under the same name that it does not vote.
+        let votes = |link: &Link| link.voting || link.voted.next() >= self.open_height();
         let unreached =
-            summons.unreached(has_accepted, |id| Some(self.cx.peers.validator(id)?.voting));
+            summons.unreached(has_accepted, |id| self.cx.peers.validator(id).map(votes));
         if unreached.is_empty() {
             return Some(true);
         }
