@@ -42,6 +42,7 @@ The data directory's fence rises with the first committee of version 6, and a da
 - It also closed every open proposal whose deadline fell in the epoch that a failed one had left to rotations. An urgent replacement of keys could have used that very epoch.
 - It kept the present committee if an amendment left nothing to change. That exception saved only one handover, and every judge would have needed it too.
 - It left governance's count of accounts at 0 after a restart, until the next block. Execution was right, but a node in a halt would have told operators otherwise.
+- The simulator's judge first checked only that no overbooked limit takes force. One fresh seed in about 2,500 then failed, because it expected every accepted candidate to take over. It now works that refusal out from its own books.
 
 ## How it was checked
 

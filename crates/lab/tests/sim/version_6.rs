@@ -1,6 +1,6 @@
 //! The raise to protocol version 6, and the keys that it keeps out of a committee.
 
-use keyturn_chain::control::Change;
+use keyturn_chain::control::{Change, Parameter};
 use keyturn_chain::{Height, ValidatorId};
 use keyturn_crypto::{Keys, ProtocolVersion, Scheme, Suite};
 use keyturn_lab::sim::{Setup, Simulation};
@@ -78,5 +78,21 @@ fn a_validator_votes_from_the_switch_on_with_a_key_that_it_registered_in_place_o
     network.run_until(ACTIVATION + 10);
     network.start(0);
     network.wait_until_voting(0..4);
+    network.audit();
+}
+
+#[test]
+fn a_limit_that_openings_overbook_after_its_cut_off_is_postponed_though_all_accept() {
+    let mut network = network(3, ProtocolVersion::V6);
+    let first = network.genesis().accounts.count as u32;
+    // Its common room is for as many accounts as genesis has.
+    network.propose(Change::Parameters(vec![Parameter::MaxAccounts(5 * first)]), Some(ACTIVATION));
+    assert_eq!(run_to_the_cut_off(&mut network), ACTIVATION);
+    for _ in 0..=first {
+        network.open_joint((0, 0), 1, &[Suite::CLASSICAL; 2]);
+    }
+    network.wait_for(|network| network.governance().candidate.unwrap().accepted.len() == 4);
+    network.run_until(ACTIVATION + 1);
+    assert_eq!(network.committee_at(ACTIVATION).number, 0);
     network.audit();
 }

@@ -11,6 +11,7 @@ use keyturn_crypto::{Hash, ProtocolVersion, PublicKey, Scheme, Suite};
 use keyturn_governance::Governance;
 
 use super::acceptance::{Backing, Candidacy, needs_no_acceptance};
+use super::money::Books;
 use super::schemes::follows_ratchet;
 use super::weights::total_weight;
 use super::{Verdict, is_quorum, require, weight_where};
@@ -68,7 +69,7 @@ impl Mandates {
         body: &Body,
         old: &Committee,
         new: &Committee,
-        governance: &Governance,
+        (governance, books): (&Governance, &Books),
     ) -> Verdict {
         let (height, next) = (header.height, header.height.next());
         let is_named = header.committee == old.hash() && header.next_committee == new.hash();
@@ -81,7 +82,7 @@ impl Mandates {
             self.locked = terms.map(|terms| (terms.activation_height, terms.version, terms.suite));
         }
         if old.version >= ProtocolVersion::V5 && next.0.is_multiple_of(self.epoch_blocks) {
-            self.check_acceptance(next, old, new)?;
+            self.check_acceptance(next, old, new, books)?;
         }
         let locked = self.locked.take_if(|(activation, ..)| *activation <= next);
         let due = locked.unwrap_or((next, old.version, old.suite));
@@ -123,7 +124,13 @@ impl Mandates {
         require!(is_approved, Activation, "what locks in for {first} has lost its approvals")
     }
 
-    fn check_acceptance(&mut self, first: Height, old: &Committee, new: &Committee) -> Verdict {
+    fn check_acceptance(
+        &mut self,
+        first: Height,
+        old: &Committee,
+        new: &Committee,
+        books: &Books,
+    ) -> Verdict {
         let members = || old.members.iter().map(|member| member.id);
         let proposal = self.nominated.as_ref().map(|(id, _)| *id);
         let backing = self.nominated.take().map(|(id, ready)| Backing {
@@ -132,7 +139,9 @@ impl Mandates {
             min_ready: self.proposals.get(&id).map_or(0, |(proposal, _)| proposal.min_ready.0),
             ready,
         });
-        match self.candidacy.take().filter(|it| it.succeeds(old, backing.as_ref())) {
+        let overbooks = old.version >= ProtocolVersion::V6
+            && proposal.is_some_and(|id| books.is_overbooked_by(&self.settings_after(id).accounts));
+        match self.candidacy.take().filter(|it| !overbooks && it.succeeds(old, backing.as_ref())) {
             Some(accepted) => {
                 self.accepted_from = Some(first);
                 let is_replaced = |member| proposal.is_some_and(|id| self.replaces(id, member));
@@ -155,6 +164,15 @@ impl Mandates {
                 )
             }
         }
+    }
+
+    fn settings_after(&self, id: ProposalId) -> Settings {
+        let mut settings = self.parameters.clone();
+        if let Some((Proposal { change: Change::Parameters(all), .. }, _)) = self.proposals.get(&id)
+        {
+            all.iter().for_each(|parameter| parameter.apply(&mut settings));
+        }
+        settings
     }
 
     /// From version 6, keys that the proposal replaces take back no approval.

@@ -214,7 +214,7 @@ impl Judge {
         self.index.add(header.height, &execution.logged);
         self.state.apply(execution);
         let (old, new) = (self.committee_at(header.height).clone(), self.state.committee().clone());
-        self.mandates.enter(header, body, &old, &new, self.state.governance())?;
+        self.mandates.enter(header, body, &old, &new, (self.state.governance(), &self.books))?;
         self.seats.enter(header.height, body, &old)?;
         if self.first_schedule.epochs().is_last(header.height) {
             let has_accepted = self.mandates.accepted_from == Some(header.height.next());

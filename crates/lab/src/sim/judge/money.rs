@@ -201,16 +201,20 @@ impl Books {
     /// From version 6, no lower limit and no end to the list of openers leaves a quota without its room.
     fn check_new_quotas(&mut self, before: &State) -> Verdict {
         let new = before.governance().account_rules();
-        let old = std::mem::replace(&mut self.account_rules, new.clone());
+        let is_wrong =
+            before.committee().version >= ProtocolVersion::V6 && self.is_overbooked_by(new);
+        self.account_rules = new.clone();
+        require!(!is_wrong, Money, "the quotas of {new:?} promise more room than is left")
+    }
+
+    /// Whether `new` rules are tighter than the last block's, and their quotas lack room after it.
+    pub fn is_overbooked_by(&self, new: &AccountRules) -> bool {
+        let old = &self.account_rules;
         let is_tighter = new.max_accounts < old.max_accounts || old.openers.is_some();
-        if before.committee().version < ProtocolVersion::V6 || new.openers.is_some() || !is_tighter
-        {
-            return Ok(());
-        }
         let left = |used: &usize| self.quota(new).saturating_sub(*used);
         let promised: usize = self.quotas_used.values().map(left).sum();
         let room = (new.max_accounts as usize).saturating_sub(self.accounts.len());
-        require!(promised <= room, Money, "quotas promise {promised} accounts, and {room} are left")
+        is_tighter && new.openers.is_none() && promised > room
     }
 
     fn quota(&self, rules: &AccountRules) -> usize {
