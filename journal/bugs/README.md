@@ -51,6 +51,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A disk fault under accounts' lattice keys left a node with no remedy that works](damaged-key-stops-a-node.md)
 - [A damaged log of references was mended at a megabyte in three seconds](damaged-log-mended-slowly.md)
 - [A dated account's retry with another time paid twice](dated-retry-paid-twice.md)
+- [A failed read cost signatures, or stopped a node](failed-reads-cost-too-much.md)
 - [A forked Python child hung in SQLite or in a token's library](forked-child-hung-in-a-library.md)
 - [One caller could make a gateway take 19 GB](one-caller-filled-a-gateways-memory.md)
 - [One flipped bit in Python's index let a dated retry pay twice](python-index-hid-a-flipped-bit.md)
@@ -71,6 +72,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A paid reference was called too old](paid-reference-was-called-too-old.md)
 - [An overloaded gateway spent its time on refusals](refusals-starved-a-gateway.md)
 - [A transaction got RJCT, and an older gateway then paid it](rejection-by-a-short-bic-was-not-final.md)
+- [`restore` misjudged a failing store, and its bodies were pruned too soon](restore-misjudged-a-failing-store.md)
 - [`restore` called a good last copy useless](restore-refused-unsigned-bodies.md)
 - [A signed order was sent though its reference had paid with another time](signed-order-skipped-the-dated-check.md)
 - [A row of dead leaders halts a live quorum](dead-leaders.md)

@@ -11,14 +11,17 @@ use std::{io, thread};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::errors::{damaged, is_absent, most_hopeful};
-use crate::names::GENESIS;
+use crate::errors::{ROTTEN, damaged, is_absent, most_hopeful};
+use crate::names::{GENESIS, NODES};
 use crate::{Location, is_cold, is_loss};
 
 /// The most that one request reads, so that a thin link finishes it within the client's timeout.
 pub(crate) const READ_BYTES: u64 = 16 << 20;
 /// No object that is read whole is longer: it is a part that ends with the longest body.
 pub(crate) const MAX_OBJECT_BYTES: u64 = 272 << 20;
+
+/// An object that the store has failed to give is asked for this many more times.
+const ROT_TRIES: usize = 2;
 
 /// An object's name, and some of its bytes or all.
 pub type Read = (String, Option<Range<u64>>);
@@ -54,6 +57,7 @@ pub struct Bucket {
     location: Arc<Location>,
     traffic: Arc<Traffic>,
     pace: Option<Arc<Pace>>,
+    tells_rot: bool,
     written_bytes: Arc<AtomicU64>,
 }
 
@@ -72,6 +76,7 @@ impl Bucket {
             location: location.into(),
             traffic,
             pace: None,
+            tells_rot: false,
             written_bytes: Arc::default(),
         }
     }
@@ -112,11 +117,38 @@ impl Bucket {
         Self { pace: None, ..self.clone() }
     }
 
+    /// A handle for which an object is damaged if the store keeps failing for it, and not for others.
+    /// That is how a store with checksums of its own tells of rot.
+    pub(crate) fn telling_rot(&self) -> Self {
+        Self { tells_rot: true, ..self.clone() }
+    }
+
+    /// The store must answer just before and after each further try, or an outage would pass for rot.
+    fn tell_rot(&self, read: &Read, result: &mut io::Result<(u64, Bytes)>) {
+        let answers = || match &*read.0 {
+            GENESIS => self.list(NODES).is_ok(),
+            _ => self.has(GENESIS).is_ok(),
+        };
+        for tries_left in (0..=ROT_TRIES).rev() {
+            match result {
+                Err(error) if error.kind() != io::ErrorKind::Other || !answers() => return,
+                Err(error) if tries_left == 0 => {
+                    *error = io::Error::new(ROTTEN, error.to_string());
+                }
+                Err(_) => *result = self.store.read(std::slice::from_ref(read)).remove(0),
+                Ok(_) => return,
+            }
+        }
+    }
+
     fn read(&self, reads: &[Read]) -> Vec<io::Result<(u64, Bytes)>> {
         if reads.is_empty() {
             return Vec::new();
         }
-        let results = self.store.read(reads);
+        let mut results = self.store.read(reads);
+        for (read, result) in reads.iter().zip(&mut results).filter(|_| self.tells_rot) {
+            self.tell_rot(read, result);
+        }
         let bytes = results.iter().flatten().map(|(_, bytes)| bytes.len()).sum();
         self.count(reads.len(), &self.traffic.read_bytes, bytes);
         results
@@ -224,5 +256,53 @@ impl Bucket {
             Err(error) if !is_loss(&error) => Err(error),
             _ => Err(io::Error::other(format!("{name} does not read back as it was written"))),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// It fails the requests whose numbers are among the bits of `failing`.
+    #[derive(Debug)]
+    struct Fitful {
+        failing: u64,
+        requests: AtomicU64,
+    }
+
+    impl Fitful {
+        fn answer<T>(&self, value: T) -> io::Result<T> {
+            let fails = self.failing >> self.requests.fetch_add(1, Relaxed) & 1 == 1;
+            if fails { Err(io::Error::other("the store fails")) } else { Ok(value) }
+        }
+    }
+
+    impl Store for Fitful {
+        fn read(&self, _: &[Read]) -> Vec<io::Result<(u64, Bytes)>> {
+            vec![self.answer((0, Bytes::new()))]
+        }
+
+        fn has(&self, _: &str) -> io::Result<bool> {
+            self.answer(true)
+        }
+
+        fn list(&self, _: &[String]) -> Vec<io::Result<Vec<String>>> {
+            vec![self.answer(Vec::new())]
+        }
+
+        fn put(&self, _: &str, _: Bytes, _: bool) -> io::Result<()> {
+            self.answer(())
+        }
+    }
+
+    #[test]
+    fn no_outage_passes_for_rot() {
+        let is_lost = |failing| {
+            let store = Arc::new(Fitful { failing, requests: 0.into() });
+            let bucket = Bucket::over(store, Location::Directory("unused".into()), Arc::default());
+            bucket.telling_rot().get("part").is_err_and(|error| is_loss(&error))
+        };
+        assert_eq!((1..8).find(|requests| is_lost((1 << requests) - 1)), None);
+        assert!(is_lost(0b01_0101));
     }
 }

@@ -6,10 +6,13 @@ use std::io;
 /// The kind of the error for an object in a class of storage that must be restored before a read.
 pub const COLD: io::ErrorKind = io::ErrorKind::ResourceBusy;
 
+/// The kind of the error for an object that the store keeps failing to give, while it answers for others.
+pub(crate) const ROTTEN: io::ErrorKind = io::ErrorKind::NotSeekable;
+
 /// Whether an object is absent or is not what was written.
 pub fn is_loss(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
-    matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof)
+    matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof | ROTTEN)
 }
 
 pub fn is_cold(error: &io::Error) -> bool {

@@ -12,7 +12,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use keyturn_chain::{Checkpoint, Height};
 
-use crate::errors::{cut_short, damaged, if_present, most_hopeful};
+use crate::errors::{ROTTEN, cut_short, damaged, if_present, most_hopeful};
 use crate::part::{Frame, Part};
 use crate::{Archive, Check, Kind, Supply, if_intact, is_loss, names};
 
@@ -48,7 +48,7 @@ impl Listed {
     fn frame(&mut self, key: u64) -> io::Result<Option<Frame>> {
         let frame = self.read(key);
         if let Err(error) = &frame
-            && !is_loss(error)
+            && (!is_loss(error) || error.kind() == ROTTEN)
         {
             self.state = State::Withheld(error.kind(), error.to_string());
         }

@@ -345,6 +345,11 @@ pub fn snapshot_parts(first: &[u8]) -> Option<u32> {
     keyturn_chain::decode(first).ok().map(|it: keyturn_ledger::Manifest| it.chunks() + 1)
 }
 
+/// How many entries of the log of references a snapshot names, by its `first` part.
+pub fn log_size_of(first: &[u8]) -> Option<u64> {
+    Some(keyturn_chain::decode::<keyturn_ledger::Manifest>(first).ok()?.log()?.frontier.size())
+}
+
 /// The error for stored data that contradicts itself.
 pub fn damaged(what: impl std::fmt::Display) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("the stored chain is damaged: {what}"))

@@ -238,6 +238,19 @@ impl FileSet {
         file.as_mut().map_or(Ok(()), FrameFile::sync).map(|()| *file = None)
     }
 
+    /// The `keys` of a file. One whose heads cannot be read can take no mended frame, and is set aside.
+    pub fn or_set_aside(&self, number: u64, keys: io::Result<Vec<u64>>) -> io::Result<Vec<u64>> {
+        let aside = durable::unread_name(&self.folder.path(number));
+        match keys {
+            Err(error) if crate::frame::is_damage(&error) && !aside.exists() => {
+                tracing::warn!(%error, "setting an unreadable file aside");
+                crate::frame::count_damage();
+                self.set_aside(number, &aside).map(|()| Vec::new())
+            }
+            keys => keys,
+        }
+    }
+
     /// Gives a damaged file the `name`, under which it is neither used nor deleted.
     pub fn set_aside(&self, number: u64, name: &Path) -> io::Result<()> {
         let rename = || durable::publish(&self.folder.path(number), name);

@@ -1,6 +1,6 @@
 //! Files that hold one value, or one short value for each number.
 
-use std::io::{self, Read};
+use std::io;
 use std::marker::PhantomData;
 use std::path::{Path, PathBuf};
 
@@ -9,7 +9,12 @@ use fs_err::os::unix::fs::FileExt;
 use fs_err::{File, OpenOptions};
 
 use crate::durable;
-use crate::frame::{Head, Preamble, damaged, is_damage};
+use crate::frame::{Head, Preamble, ReadStored, damaged, is_damage};
+
+fn read_whole(file: &File) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; file.metadata()?.len() as usize];
+    file.read_stored(&mut bytes, 0).map(|()| bytes)
+}
 
 /// One value, which is replaced whole.
 #[derive(Debug)]
@@ -25,7 +30,8 @@ impl<T: BorshSerialize + BorshDeserialize> ValueFile<T> {
     }
 
     pub fn read(&self) -> io::Result<Option<T>> {
-        let Some(bytes) = durable::if_present(fs_err::read(&self.path))? else { return Ok(None) };
+        let Some(file) = durable::if_present(File::open(&self.path))? else { return Ok(None) };
+        let bytes = read_whole(&file)?;
         let frame = self.preamble.starts(&self.path, &bytes)?.then(|| &bytes[Preamble::BYTES..]);
         let frame = frame.and_then(|frame| self.preamble.framing().split(frame));
         let value = frame.and_then(|(_, payload)| borsh::from_slice(payload).ok());
@@ -68,10 +74,18 @@ pub(crate) struct Cache<T> {
 impl<T: BorshSerialize + BorshDeserialize> Cache<T> {
     /// No value's encoding is longer than `value_bytes`.
     pub fn open(path: &Path, preamble: Preamble, value_bytes: usize) -> io::Result<Self> {
-        let file = OpenOptions::new().read(true).write(true).create(true).open(path)?;
-        let mut first = Vec::new();
-        (&file).take(Preamble::BYTES as u64).read_to_end(&mut first)?;
-        if !preamble.starts(path, &first)? {
+        let open = || OpenOptions::new().read(true).write(true).create(true).open(path);
+        let mut file = open()?;
+        let bytes = match read_whole(&file) {
+            // A write into a bad sector would have to read it first.
+            Err(error) if is_damage(&error) => {
+                tracing::warn!(%error, "starting an unreadable cache anew");
+                file = fs_err::remove_file(path).and_then(|()| open())?;
+                Vec::new()
+            }
+            read => read?,
+        };
+        if !preamble.starts(path, &bytes)? {
             file.write_all_at(&preamble.to_bytes(), 0)?;
         }
         Ok(Self { file, preamble, entry_bytes: Head::BYTES + value_bytes, value: PhantomData })

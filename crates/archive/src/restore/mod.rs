@@ -17,8 +17,8 @@ use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use self::snapshots::{forget_damaged_snapshots, take_snapshot};
 use crate::checks::{Certifier, verified_body};
-use crate::names::GENESIS;
-use crate::{Archive, Catalog, Kind, RunId, is_cold, is_loss};
+use crate::errors::ROTTEN;
+use crate::{Archive, Bucket, Catalog, Kind, RunId, is_cold, is_loss};
 
 pub struct Restorer<'a> {
     archive: Catalog,
@@ -54,6 +54,7 @@ impl<'a> Restorer<'a> {
         genesis: &'a Genesis,
         progress: &'a dyn Fn(String),
     ) -> Result<Self> {
+        let copies = Vec::from_iter(copies.iter().map(|copy| copy.through(Bucket::telling_rot)));
         for copy in &copies {
             let place = copy.bucket().location();
             copy.require_network().map_err(|error| match error.kind() {
@@ -112,12 +113,7 @@ impl<'a> Restorer<'a> {
         match piece {
             Piece::Snapshot(height) => {
                 match take_snapshot(&self.archive, self.genesis, store, height) {
-                    Err(error)
-                        if is_lack(&error)
-                            || error
-                                .downcast_ref()
-                                .is_some_and(|it| is_cold(it) || self.is_rot(it)) =>
-                    {
+                    Err(error) if is_lack(&error) || error.downcast_ref().is_some_and(is_cold) => {
                         (self.progress)(format!("without {piece}: {error:#}"));
                         Ok(Some(format!("{error:#}")))
                     }
@@ -131,12 +127,6 @@ impl<'a> Restorer<'a> {
             }
             Piece::Certificates(epoch) => Ok(self.take_certificates(&run(epoch)?, store)?),
         }
-    }
-
-    /// A store with checksums of its own tells of rot by failing for one object, and not for others.
-    fn is_rot(&self, error: &io::Error) -> bool {
-        let answers = |copy: &Archive| copy.bucket().has(GENESIS).is_ok();
-        error.kind() == io::ErrorKind::Other && self.archive.copies().iter().all(answers)
     }
 
     fn take_bodies(
@@ -167,7 +157,7 @@ impl<'a> Restorer<'a> {
                 }
                 store.put_body(height, &body)
             };
-            cause = cause.or(self.read((kind, run), (lacking, Some(executed_from)), check, put)?);
+            cause = cause.or(self.read((kind, run), (lacking, executed_from), check, put)?);
         }
         store.sync().map(|()| cause)
     }
@@ -184,11 +174,15 @@ impl<'a> Restorer<'a> {
             lacking.extend(own.is_none().then_some(height));
         }
         let check = |height, bytes: &[u8]| certifier.of_block(height, bytes);
-        let cause =
-            self.read((Kind::Certificates, run), (lacking, None), check, |height, certificate| {
+        let cause = self.read(
+            (Kind::Certificates, run),
+            (lacking, Height(u64::MAX)),
+            check,
+            |height, certificate| {
                 found.push((height, certificate));
                 Ok(())
-            })?;
+            },
+        )?;
         let valid =
             found.into_par_iter().filter(|(height, it)| certifier.verify(*height, it).is_ok());
         valid.collect::<Vec<_>>().iter().try_for_each(|(_, it)| store.put_certificate(it))?;
@@ -200,7 +194,7 @@ impl<'a> Restorer<'a> {
     fn read<T>(
         &self,
         (kind, run): (Kind, &HeaderRun),
-        (heights, needed_from): (Vec<u64>, Option<Height>),
+        (heights, needed_from): (Vec<u64>, Height),
         check: impl Fn(Height, &[u8]) -> io::Result<T>,
         mut put: impl FnMut(Height, T) -> io::Result<()>,
     ) -> io::Result<Option<String>> {
@@ -214,9 +208,11 @@ impl<'a> Restorer<'a> {
             match series
                 .get(height.0, &mut |_, bytes| check(height, bytes).map(|it| value = Some(it)))
             {
-                Err(error) if is_loss(&error) || is_cold(&error) => cause = cause.or(Some(error)),
-                Err(error) if needed_from.is_none_or(|it| height < it) && self.is_rot(&error) => {
-                    (self.progress)(format!("without a part of block {height}: {error}"));
+                Err(error) if error.kind() == ROTTEN && height >= needed_from => return Err(error),
+                Err(error) if is_loss(&error) || is_cold(&error) => {
+                    if cause.is_none() {
+                        (self.progress)(format!("without a part of block {height}: {error}"));
+                    }
                     cause = cause.or(Some(error));
                 }
                 read => read?.and(value).map_or(Ok(()), |value| put(height, value))?,

@@ -148,13 +148,18 @@ impl Snapshots {
         }
     }
 
-    /// Takes a full snapshot out of turn if the last was set aside, and the disk no longer gives the state.
+    /// Takes a full snapshot out of turn if the disk no longer gives the state, since it has lost the last
+    /// snapshot or a body after that.
     pub(super) fn replace_if_lost(&mut self, chain: &Chain, state: &mut State) {
         if self.is_writing() {
             return;
         }
         let newest = chain.storage.snapshots().pop().unwrap_or_default();
-        if newest < self.since_full.base && newest.next() < chain.storage.extent().bodies_from {
+        let bodies_from = chain.storage.extent().bodies_from;
+        let loadable = chain.storage.increment().unwrap_or_default().max(newest);
+        // While it catches up, its highest run of bodies may lie above its state.
+        let lacks_a_body = loadable.next() < bodies_from && bodies_from <= state.height();
+        if lacks_a_body || (newest < self.since_full.base && newest.next() < bodies_from) {
             self.due = Some((state.height(), Due::Full(state.freeze())));
             self.since_full.base = state.height();
             state.begin_increment();

@@ -298,3 +298,19 @@ fn a_pruned_node_that_loses_its_snapshots_takes_another_with_the_next_block() {
     network.grow_to(46);
     assert_eq!(Node::start(&network.genesis, disk.backup(), settings()).height(), Some(Height(46)));
 }
+
+#[test]
+fn a_node_that_loses_a_body_after_its_snapshot_saves_the_state_that_it_still_has() {
+    let mut network = Network::of(keyturn_crypto::ProtocolVersion::V5, 0);
+    network.grow_to(150);
+    let saved =
+        |disk: &keyturn_storage::MemoryChain| disk.snapshots().pop().max(disk.increment()).unwrap();
+    let mut tip = 150;
+    while saved(&network.node.disk) + 2 >= Height(tip) {
+        tip += 1;
+        network.grow_to(tip);
+    }
+    network.node.disk.remove_bodies(Height(tip - 1)..Height(tip));
+    network.grow_to(tip + 2);
+    assert!(saved(&network.node.disk) >= Height(tip));
+}

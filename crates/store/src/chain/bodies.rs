@@ -69,7 +69,7 @@ impl Bodies {
                 still_whole.insert(epoch..epoch + 1);
                 continue;
             }
-            for height in or_set_aside(&files, epoch, files.recover(epoch))? {
+            for height in files.or_set_aside(epoch, files.recover(epoch))? {
                 let (mut start, place) = ([0; TELLING_BYTES], files.require(epoch, height)?);
                 let is_read = place.read_at(&mut start, 0).is_ok();
                 unsigned.set(height..height + 1, is_read && Body::is_pruned_encoding(&start));
@@ -106,6 +106,24 @@ impl Bodies {
             cached,
             staging,
         })
+    }
+
+    /// Takes what it lacks from each file that was set aside for a failed read, and whose name a new
+    /// file has taken since. Peers may have given only some of those bodies, or none of their signatures.
+    pub fn take_back(&self, is_own: impl Fn(Height, &Body) -> bool) -> io::Result<()> {
+        let folder = &self.files.folder;
+        for epoch in folder.damaged_numbers()? {
+            let aside = durable::unread_name(&folder.path(epoch));
+            let opened = FrameFile::open_with(&aside, folder.preamble, false, Frames::Independent);
+            let Ok(file) = opened else { continue };
+            for height in self.stock().signed.gaps(&self.heights_of(epoch)).flatten() {
+                let body = file.place(height).and_then(|place| place.value().ok());
+                if let Some(body) = body.filter(|it| is_own(Height(height), it)) {
+                    self.put(Height(height), &body)?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Holds again the orphans whose headers are back.
@@ -196,7 +214,7 @@ impl Bodies {
         crate::frame::count_damage();
         self.note_suspect(height);
         self.files.reopen_if_cut(epoch)?;
-        or_set_aside(&self.files, epoch, self.files.keys(epoch))?;
+        self.files.or_set_aside(epoch, self.files.keys(epoch))?;
         let mut synced = self.synced.lock();
         for other in self.epochs.first_header(epoch).0..=self.epochs.last(epoch).0 {
             // The lock keeps out a body that is added between the look and the removal.
@@ -373,19 +391,6 @@ impl Bodies {
         let ranges = synced.iter().map(|run| first(run.start)..run.end / self.epochs.0);
         self.unsigned.save()?;
         whole.set(ranges.filter(|epochs| !epochs.is_empty()).collect())
-    }
-}
-
-/// The `keys` of an epoch's file. One whose heads cannot be read can take no mended body, and is set aside.
-fn or_set_aside(files: &FileSet, epoch: u64, keys: io::Result<Vec<u64>>) -> io::Result<Vec<u64>> {
-    let aside = durable::unread_name(&files.folder.path(epoch));
-    match keys {
-        Err(error) if is_damage(&error) && !aside.exists() => {
-            tracing::warn!(%error, "setting an unreadable file of bodies aside");
-            crate::frame::count_damage();
-            files.set_aside(epoch, &aside).map(|()| Vec::new())
-        }
-        keys => keys,
     }
 }
 

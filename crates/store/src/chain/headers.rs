@@ -97,6 +97,7 @@ impl Headers {
     ) -> io::Result<Self> {
         let certificates =
             FileSet::open(Folder::new(data, network, CERTIFICATES), Frames::Independent)?;
+        certificates.folder.take_back_readable()?;
         let (epoch, files) = (sealed.end(), certificates.folder.numbers()?);
         let headers = Self {
             network,
@@ -343,6 +344,15 @@ impl Headers {
         assert!(height <= self.tip(), "a certificate comes after its header");
         let epoch = self.epochs.of(height);
         self.unsynced_certificates.lock().insert(height.0..height.next().0);
+        // The file of the open epoch has the only copy of its headers.
+        if epoch < self.sealed.end()
+            && let Err(error) = self.certificates.place(epoch, height.0)
+        {
+            self.certificates.or_set_aside(epoch, Err(error))?;
+            self.uncertified
+                .lock()
+                .doubt(self.epochs.first_header(epoch).0..self.epochs.last(epoch).0);
+        }
         if self.damaged_certificates.lock().remove(&height) {
             self.certificates.reopen_if_cut(epoch)?;
         } else if self.epochs.is_last(height) || self.certificates.place(epoch, height.0)?.is_some()

@@ -210,6 +210,9 @@ impl ChainStore {
             _lock,
         }));
         store.take_snapshots_back()?;
+        store.0.bodies.take_back(|height, body| {
+            store.header(height).ok().flatten().is_some_and(|it| body.contents().check(&it).is_ok())
+        })?;
         store.sync()?;
         Ok(store)
     }

@@ -8,7 +8,10 @@ use std::ops::Range;
 use std::time::Instant;
 
 use keyturn_chain::Height;
-use keyturn_storage::{ChainWriter, KeyDisk, Missing, NamedFiles, Proofs, Stock, within, without};
+use keyturn_storage::{
+    ChainWriter, KeyDisk, Missing, NamedFiles, Proofs, ReferenceLog, Stock, log_size_of, within,
+    without,
+};
 use rangemap::RangeSet;
 
 use super::bodies::only;
@@ -191,11 +194,22 @@ impl ChainStore {
         Prunable { signatures: without(signed, bodies.iter()), bodies }
     }
 
+    /// If no peer has what the log of references lacks, only old bodies can give it.
+    fn has_whole_log(&self) -> bool {
+        let Parts { snapshots, references, .. } = &*self.0;
+        let manifest =
+            snapshots.heights().pop().and_then(|it| snapshots.stored_part(it, 0).ok()?);
+        references.damaged_segment().is_none()
+            && manifest.and_then(|it| log_size_of(&it)) <= Some(references.size())
+    }
+
     /// Works out what is due. Returns that, and what of it has been released, however long ago.
     pub(super) fn plan_pruning(&self, retention: Retention) -> (Prunable, RangeSet<u64>) {
         // With no snapshot, a start needs every body.
         let has_snapshot = self.0.snapshots.oldest_kept() > Height::GENESIS;
-        let due = if has_snapshot { self.unkept(retention) } else { Prunable::default() };
+        let due = has_snapshot.then(|| self.unkept(retention));
+        let due = due.filter(|it| it.bodies.is_empty() || self.has_whole_log());
+        let due = due.unwrap_or_default();
         let pruning = &mut *self.0.pruning.lock();
         pruning.released.take(&without(pruning.released.all(), due.epochs().iter()));
         pruning.retention = Some(retention);

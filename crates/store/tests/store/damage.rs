@@ -233,3 +233,14 @@ fn the_fence_outlasts_damage_and_never_falls_and_an_unknown_one_is_refused() {
     let error = ChainStore::open(data.path(), &chain.genesis).unwrap_err().to_string();
     assert!(error.starts_with(&format!("{}: format version 4", fence.display())), "{error}");
 }
+
+#[test]
+fn bodies_that_were_set_aside_for_a_failed_read_come_back_beside_those_that_peers_gave() {
+    let data = tempdir().unwrap();
+    let (chain, path) = (written(data.path()), file(data.path(), "bodies", 2));
+    let bytes = fs::read(&path).unwrap();
+    fs::write(path.with_added_extension("unread.damaged"), &bytes).unwrap();
+    fs::write(&path, &bytes[..bytes.len() / 3]).unwrap();
+    fs::remove_file(data.path().join("bodies.cache")).ok();
+    assert_whole(&chain, &chain.open(data.path()));
+}

@@ -193,39 +193,67 @@ fn build_shim(sandbox: &Sandbox, source: &str) {
 }
 
 /// A preloaded library makes each read of some files fail, under whatever name.
-#[test]
-fn a_node_fetches_again_what_its_disk_cannot_read() {
+/// Starts a follower whose disk fails each read of these files, and waits until it has all again.
+fn mends_unreadable(files: &[&str]) {
     use std::os::unix::fs::MetadataExt;
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(1));
-    let node = follower(&sandbox, &net, "sick", |_| ());
+    let net = sandbox.network(&Init { keep_certificates: true, ..quick(1) });
+    let node = follower(&sandbox, &net, "sick", |it| it.retention.keep_certificates = true);
     let is_whole =
         |now: &Status| now.caught_up && now.height > Height(25) && now.history_gaps.is_empty();
     await_status(&node, "it has all", is_whole);
     stop_home(&sandbox, "sick");
-    let [bodies, accounts] = ["bodies/000000000001.bodies", "snapshots/000000000000.snapshots"]
-        .map(|name| sandbox.path("sick/data").join(name).metadata().unwrap().ino());
+    let is_sound = files.iter().map(|name| {
+        // The link keeps a new file from getting the same number.
+        let link = sandbox.path(&name.replace('/', "-"));
+        fs::hard_link(sandbox.path("sick/data").join(name), &link).unwrap();
+        format!("it.st_ino != {}UL", link.metadata().unwrap().ino())
+    });
+    let is_sound = Vec::from_iter(is_sound).join(" && ");
     let source = format!(
         "#include <errno.h>\n#include <sys/stat.h>\n#include <sys/syscall.h>\n#include <unistd.h>
-        ssize_t pread64(int file, void *bytes, size_t len, off_t at) {{
+        static int is_sound(int file) {{
             struct stat it;
-            if (fstat(file, &it) || (it.st_ino != {bodies}UL && it.st_ino != {accounts}UL))
-                return syscall(SYS_pread64, file, bytes, len, at);
-            errno = EIO;
-            return -1;
+            return fstat(file, &it) || ({is_sound}) || !(errno = EIO);
+        }}
+        ssize_t pread64(int file, void *bytes, size_t len, off_t at) {{
+            return is_sound(file) ? syscall(SYS_pread64, file, bytes, len, at) : -1;
+        }}
+        ssize_t read(int file, void *bytes, size_t len) {{
+            return is_sound(file) ? syscall(SYS_read, file, bytes, len) : -1;
         }}"
     );
     build_shim(&sandbox, &source);
     let mut start = sandbox.keyturn("node --home sick");
     let mut process = start.env("LD_PRELOAD", sandbox.path("shim.so")).spawn().unwrap();
+    let audit =
+        format!("audit --genesis net/genesis.json --depth all --to 25 --node {}", node.url());
     until("it has all again", || {
-        assert_eq!(process.try_wait().unwrap(), None);
+        assert_eq!(process.try_wait().unwrap(), None, "the node has stopped");
         status(&node).is_some_and(|now| is_whole(&now))
-            && sandbox.run(&format!("{AUDIT} --node {} --to 25", node.url())).0 == 0
+            && sandbox.run(&format!("{audit} --timeout 5")).0 == 0
     });
     let found = metric(&node, "disk_damage_total");
     process.kill().and_then(|()| process.wait()).unwrap();
     assert!(found >= 2.0);
+}
+
+#[test]
+fn a_node_fetches_again_what_its_disk_cannot_read() {
+    mends_unreadable(&["bodies/000000000001.bodies", "snapshots/000000000000.snapshots"]);
+}
+
+#[test]
+fn old_certificates_and_caches_that_cannot_be_read_stop_no_node() {
+    let certificates = "certificates/000000000001.certificates";
+    let caches = ["bodies.cache", "committees.cache", "roots.cache", "unsigned.cache"];
+    mends_unreadable(&[&caches[..], &[certificates, "synced.mark"]].concat());
+}
+
+#[test]
+#[should_panic(expected = "the node has stopped")]
+fn known_limit_sealed_headers_that_cannot_be_read_stop_no_node() {
+    mends_unreadable(&["sealed/000000000000.sealed"]);
 }
 
 /// A preloaded library makes `link` fail, as it does on Azure Files or a mounted bucket.

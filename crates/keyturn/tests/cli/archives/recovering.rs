@@ -123,3 +123,41 @@ fn an_audit_whose_own_disk_fails_gives_no_verdict() {
     assert!(!output.status.success() && said.contains("TMPDIR"), "{said}");
     assert!(!said.contains("missing"), "{said}");
 }
+
+#[test]
+fn an_object_that_the_store_cannot_give_costs_no_more_than_a_lost_one() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    wait_blocks(&net, 0, 45);
+    sandbox.ok(&format!("export --node {} --archive history --to 39", net.node(0).unwrap().url()));
+    new_follower(&sandbox, &net);
+    make_unreadable(&sandbox.path("history/genesis.json"));
+    assert_eq!(sandbox.ok(RESTORE)["height"], 39);
+
+    sandbox.ok(&format!("export --node {} --archive other --to 39", net.node(0).unwrap().url()));
+    fs::remove_dir_all(sandbox.path("new/data")).unwrap();
+    make_unreadable(&object(&sandbox, "other", "headers", 2));
+    let error = sandbox.fails("bad_input", "restore --home new --archive other");
+    assert!(error.contains("up to block 19 is restored"), "{error}");
+}
+
+#[test]
+fn a_pruning_node_keeps_restored_bodies_until_it_has_rebuilt_its_log_from_them() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { window_blocks: Some(40), ..quick(1) });
+    let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
+    wait_blocks(&net, 0, 20);
+    load_until_a_snapshot(&sandbox, &net);
+    wait_blocks(&net, 0, 60);
+    sandbox.ok(&format!("export --node {} --archive copy", node.url()));
+    restart_with(&sandbox, &net, |config| {
+        (config.retention.body_blocks, config.retention.discard_last_copy) = (Some(1), true);
+    });
+    await_pruning(&node, height_of(&paid) + 10);
+    net.down().unwrap();
+    fs::remove_file(net.home(0).data_dir().join("references/entries")).unwrap();
+    sandbox.ok("restore --home net/node0 --archive copy");
+    net.start(&[0]).unwrap();
+    until("it pays", || sandbox.run(&format!("{PAY} fuel --timeout 5")).0 == 0);
+    await_pruning(&node, height_of(&paid) + 10);
+}
