@@ -24,6 +24,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A backup that was written over the signing record in place forked the chain](backups-written-in-place-fork.md)
 - [A bad sector stopped a node, and found damage was forgotten](bad-sector-stopped-a-node.md)
 - [A balance without the payment that had just been acknowledged](balance-before-a-receipt.md)
+- [A payment under a BIC in small letters is paid again by its transaction](bic-in-another-case-pays-again.md)
 - [One account made a block that no node could replay](block-that-no-node-could-replay.md)
 - [Blocks that were full by their bytes did not count as full](blocks-full-of-bytes.md)
 - [A few clients' bulks shut every other client out](bulks-shut-out-single-payments.md)
@@ -73,6 +74,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [An overloaded gateway spent its time on refusals](refusals-starved-a-gateway.md)
 - [A transaction got RJCT, and an older gateway then paid it](rejection-by-a-short-bic-was-not-final.md)
 - [`restore` misjudged a failing store, and its bodies were pruned too soon](restore-misjudged-a-failing-store.md)
+- [The resend of a paid transaction gets 503 in a halt](resend-gets-no-status-in-a-halt.md)
 - [`restore` called a good last copy useless](restore-refused-unsigned-bodies.md)
 - [A signed order was sent though its reference had paid with another time](signed-order-skipped-the-dated-check.md)
 - [A row of dead leaders halts a live quorum](dead-leaders.md)

@@ -529,3 +529,24 @@ fn a_past_period_is_given_by_its_dates_in_a_halt() {
     assert_eq!(sandbox.ok(&format!("account statement bank --to-date {end}"))["closed"], true);
     refused(503, "stalled", gateway.get(&format!("/v1/statement?to={}", format_time(now_ms()))));
 }
+
+#[test]
+#[should_panic(expected = "both have paid")]
+fn known_limit_a_transaction_meets_a_payment_under_its_bic_in_another_case() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
+    ok(gateway.pay(&orders(&sandbox)("aaaadeff/TX-1", 100)));
+    assert_eq!(statuses(&gateway, &by_txid()), "ACSC");
+    assert_eq!(balance(&sandbox), 900, "both have paid");
+}
+
+#[test]
+#[should_panic(expected = "it has no status")]
+fn known_limit_a_paid_transaction_keeps_its_status_in_a_halt() {
+    let (sandbox, net) = with_bank(&quick(2));
+    let (gateway, text) = (start(&sandbox, "BBBBFRPP", "test:1"), message(&[(1, "1")]));
+    assert_eq!(statuses(&gateway, &text), "ACSC");
+    net.kill(&[1]).unwrap();
+    until("the halt shows", || gateway.get("/readyz").0 == 503);
+    assert_eq!(post(&gateway, &text).0, 200, "it has no status");
+}
