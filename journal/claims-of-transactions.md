@@ -41,4 +41,4 @@ The command line, the libraries and gateways of 0.4.0 show the claim under the s
 A payment with no mark cannot be told from another with its reference, amount and bank, since the chain has nothing else of it. Those are all payments of 0.4.0 or of JSON, and those with a UETR up to version 5.
 A date does not help, since a bank may date a resend anew.
 
-A dated account's claim holds its reference against payments with a `created` for one window. After that, only a gateway refuses such a payment under the short spelling.
+A dated account's claim holds its reference against payments with a `created` for one window. After that, only a gateway refuses such a payment under the short spelling. The fix is for both clients' indexes of names to count a claim as a payment. It has not been tried.

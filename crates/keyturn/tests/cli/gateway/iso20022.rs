@@ -550,3 +550,17 @@ fn known_limit_a_paid_transaction_keeps_its_status_in_a_halt() {
     until("the halt shows", || gateway.get("/readyz").0 == 503);
     assert_eq!(post(&gateway, &text).0, 200, "it has no status");
 }
+
+#[test]
+#[should_panic(expected = "both have paid")]
+fn known_limit_a_dated_transfer_under_the_short_bic_of_an_old_transaction_is_refused() {
+    let (sandbox, net, gateway, _) = with_dated_bank();
+    assert_eq!(statuses(&gateway, &by_txid()), "ACSC");
+    wait_blocks(&net, 0, 45);
+    let retry = "transfer --from bank --to test:1 --amount 100 --reference AAAADEFF/TX-1 --created";
+    // On a slow machine its time can fall below the floor before it is sent.
+    for _ in 0..3 {
+        sandbox.run(&format!("{retry} {}", format_time(now_ms())));
+    }
+    assert_eq!(balance(&sandbox), 900, "both have paid");
+}
