@@ -113,6 +113,19 @@ fn a_receive_that_fails_at_any_sync_can_be_repeated() {
     start_until_voting(&net);
 }
 
+/// A real power cut would need a block device, and so root.
+#[test]
+#[ignore = "needs strace, and the right to trace a process"]
+fn a_marks_room_is_reserved_before_it_is_written_so_that_no_old_block_can_show() {
+    let sandbox = Sandbox::new();
+    sandbox.stopped_network(&quick(1));
+    let trace = "strace -fyo trace -e trace=fallocate,write";
+    shell(&sandbox, &format!("{trace} keyturn record declare-unused --home net/node0"));
+    let trace = fs::read_to_string(sandbox.path("trace")).unwrap();
+    let first = trace.lines().find(|line| line.contains("signing.mark")).unwrap();
+    assert!(first.contains("fallocate("), "{first}");
+}
+
 #[test]
 fn a_disk_that_cannot_tell_copies_is_refused_and_a_record_that_leaves_it_is_a_copy() {
     const MOUNT: &str = "mkdir -p blind && mount -t ramfs none blind";

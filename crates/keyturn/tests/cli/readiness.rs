@@ -122,6 +122,25 @@ fn a_signer_that_has_lost_a_key_file_signs_on_but_postpones_a_change_until_it_is
 }
 
 #[test]
+#[should_panic(expected = "it is held back")]
+fn known_limit_a_needed_validator_that_leaves_its_signer_votes_by_itself() {
+    let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
+    let net = sandbox.stopped_network(&quick(1));
+    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
+    let signer = Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
+    move_key(&sandbox);
+    block_on(net.up()).unwrap();
+    wait_blocks(&net, 0, 10);
+    net.down().unwrap();
+    drop(signer);
+    fs::remove_file(sandbox.path("net/node0/signer.json")).unwrap();
+    fs::rename(sandbox.path("signer/keys"), sandbox.path("net/node0/keys")).unwrap();
+    net.start(&[0]).unwrap();
+    until("it has decided", || reason(&net, 0).is_none_or(|it| it.starts_with("held back")));
+    assert_eq!(reason(&net, 0), None, "it is held back");
+}
+
+#[test]
 fn check_names_a_validator_whose_signer_could_not_start_again() {
     let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
     let net = sandbox.stopped_network(&quick(1));

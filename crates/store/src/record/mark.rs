@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use fs_err::{File, OpenOptions};
 use keyturn_crypto::Hash;
+use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::durable;
 use crate::frame::{Head, Preamble};
@@ -84,6 +85,9 @@ impl Mark {
         let (mut bytes, framing) = (preamble().to_bytes(), preamble().framing());
         framing.push(&mut bytes, 0, &(self.owner, synced))?;
         framing.push(&mut bytes, 1, &(self.owner, FileId::of(file.path())?))?;
+        // Some mounts make a file's blocks durable before its data, and a power cut then shows the earlier
+        // mark that they held. Reserved blocks read as zeros. Not every file system reserves them.
+        let _ = fallocate(file, FallocateFlags::KEEP_SIZE, 0, bytes.len() as u64);
         file.write_all(&bytes)
     }
 }
