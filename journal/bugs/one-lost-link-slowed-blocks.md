@@ -15,3 +15,9 @@
 **What is left.** A needed validator that keeps its link but sends its votes to only some peers was not tried.
 
 **Test.** `blocks_keep_their_pace_in_a_bare_quorum_with_one_failed_link`.
+
+## Still open
+
+Nobody passes a proposal across the failed link, so each round that one of its ends leads must time out, and timeouts grow. In seed 67000652 only one of three validators could lead, and messages took 120 ms.
+Every block came in round 2, after 4 to 12 s. That is within P5's 30 s, but it fails the seeds' check of the pace, as about one fresh seed in 5,000 may. No fix was tried.
+The third validator could hand the proposal to a peer that skips it at once. `known_limit_one_failed_link_in_a_bare_quorum_costs_no_timeout` shows the timeouts.

@@ -66,6 +66,18 @@ fn blocks_keep_their_pace_in_a_bare_quorum_with_one_failed_link() {
     assert!(network.height() >= before + 45, "{before} to {}", network.height());
 }
 
+#[test]
+#[should_panic(expected = "rounds have timed out")]
+fn known_limit_one_failed_link_in_a_bare_quorum_costs_no_timeout() {
+    let mut network = seated(1, 4);
+    network.kill(3);
+    network.impose(Rule::new(1, 2, Effect::Sever).both_ways());
+    network.run_for(seconds(20));
+    let before = network.counts().timeouts;
+    network.run_for(seconds(60));
+    assert_eq!(network.counts().timeouts, before, "rounds have timed out");
+}
+
 fn add_standby(network: &mut Simulation) -> usize {
     network.stop(0);
     network.wait_for(|network| !network.is_up(0));
