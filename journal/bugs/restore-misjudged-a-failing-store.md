@@ -10,4 +10,4 @@
 
 **Cost.** A rotten object takes five more requests. A node that joins by a snapshot prunes only once it has the whole log.
 
-**Kept as it was.** A rotten body that a start needs still ends the restore. Going on past it left a hole that [the node took for damage](stopped-restore-looked-damaged.md).
+**Kept as it was.** A rotten body that a start needs still ends the restore. Going on past it left a hole that [the node took for damage](stopped-restore-looked-damaged.md). `known_limit_a_body_that_the_store_cannot_give_keeps_no_later_one_out` shows what that costs.

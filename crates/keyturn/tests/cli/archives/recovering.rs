@@ -161,3 +161,17 @@ fn a_pruning_node_keeps_restored_bodies_until_it_has_rebuilt_its_log_from_them()
     until("it pays", || sandbox.run(&format!("{PAY} fuel --timeout 5")).0 == 0);
     await_pruning(&node, height_of(&paid) + 10);
 }
+
+#[test]
+#[should_panic(expected = "the later bodies are left out")]
+fn known_limit_a_body_that_the_store_cannot_give_keeps_no_later_one_out() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    wait_blocks(&net, 0, 35);
+    sandbox.ok(&format!("export --node {} --archive history --to 29", net.node(0).unwrap().url()));
+    let home = new_follower(&sandbox, &net);
+    make_unreadable(&object(&sandbox, "history", "bodies", 1));
+    sandbox.fails("bad_input", RESTORE);
+    let later = home.data_dir().join("bodies/000000000002.bodies");
+    assert!(later.exists(), "the later bodies are left out");
+}
