@@ -18,7 +18,7 @@ def key(number):
     return PublicKey(1, bytes([number]) * 32)
 
 
-def judge(version, keys_in_force):
+def judge(version, keys_in_force, is_silent=False):
     """Validators 0 and 1 rotate to the keys 10 and 11. The first accepts, and the second declines."""
 
     def committee(number, keys):
@@ -38,6 +38,8 @@ def judge(version, keys_in_force):
         notices=lambda _: [],
     )
     answers = {0: Accept(candidate.hash, None), 1: Decline(candidate.hash)}
+    if is_silent:
+        del answers[1]
     check_takeover(facts, Candidacy(EPOCH, answers=answers))
 
 
@@ -57,3 +59,9 @@ def test_the_right_committee_passes(version, keys):
 def test_any_other_fails(version, keys, words):
     with pytest.raises(Invalid, match=words):
         judge(version, keys)
+
+
+def test_a_silent_member_gets_the_candidates_key():
+    judge(6, [10, 11], is_silent=True)
+    with pytest.raises(Invalid, match="did not take over"):
+        judge(6, [10, 1], is_silent=True)

@@ -30,7 +30,7 @@ CHANGES: list[list[Episode]] = [
 UNDER_VERSION_5: list[Episode] = [changes.switch_short_handed, changes.late_repeats]
 OPENINGS: dict[int, list[Episode]] = {
     4: [treasury, changes.to_version_5, *UNDER_VERSION_5],
-    5: [changes.outlast_a_window, *UNDER_VERSION_5, changes.to_version_6],
+    5: [changes.outlast_a_window, *UNDER_VERSION_5],
     6: [changes.outlast_a_window, *UNDER_VERSION_5],
 }
 BEFORE_VERSION_5 = (changes.to_version_3, changes.to_version_4)
@@ -44,6 +44,8 @@ async def play(f: Faults, forger: Forger, rounds: int) -> None:
         for opening in [changes.upgrade] * bool(f.net.outdated) + openings:
             await _play(f, opening)
         if rounds == 0:
+            if f.tap.genesis.version == 5:
+                await _play(f, changes.to_version_6)
             f.tap.report(0, "no_migrations", {}, now(), {})
             return
     playable = [*episodes.FAULTS, *episodes.TASKS, follow_payments, signer_failover]

@@ -73,18 +73,20 @@ def check_takeover(facts: Facts, candidacy: Candidacy) -> None:
 
 
 def _with_declined_keys(facts: Facts, candidacy: Candidacy, new: Committee) -> Iterator[Committee]:
-    """What the candidate for `new` can have been, if members that did not accept lost new keys."""
+    """What the candidate for `new` can have been, without the keys that members turned from."""
     cut_off = candidacy.first_height - facts.genesis.epoch_blocks // 2
-    last = {
-        (control.validator, control.request.key.scheme): control.request.key
+    registrations = [
+        (height, control.validator, control.request.key)
         for height, control in facts.controls
-        if isinstance(control.request, Register)
-        and control.ruling == Applied()
-        and height <= cut_off
-    }
+        if isinstance(control.request, Register) and control.ruling == Applied()
+    ]
+    last = {(by, key.scheme): key for height, by, key in registrations if height <= cut_off}
+    late = {by for height, by, _ in registrations if cut_off < height < candidacy.first_height}
+    declined = {by for by, it in candidacy.answers.items() if isinstance(it, Decline)}
+    turned = declined | (late - candidacy.answers.keys())
 
     def forms(member: Member) -> list[Member]:
-        if member.id in candidacy.accepted:
+        if member.id not in turned:
             return [member]
         choices = ({key, last.get((member.id, key.scheme), key)} for key in member.keys.keys)
         return [replace(member, keys=Keys(keys)) for keys in product(*choices)]
