@@ -227,7 +227,9 @@ fn a_refusal_of_one_payment_is_not_given_to_the_others_of_its_bulk() {
 
 #[test]
 fn a_payment_under_a_quoted_reference_does_not_pass_for_the_bare_one() {
-    let (sandbox, net) = with_bank(&quick(1));
+    // No release that took quotes runs on a network that begins with a later version.
+    let protocol_version = Some(keyturn_crypto::ProtocolVersion::V5);
+    let (sandbox, net) = with_bank(&keyturn::localnet::Init { protocol_version, ..quick(1) });
     let pay = |reference: &str, amount| {
         let options = format!("--reference {reference} --amount {amount}");
         sandbox.ok(&format!("transfer --from bank --to test:1 {options}"))["id"].take()
