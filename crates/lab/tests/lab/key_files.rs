@@ -117,7 +117,9 @@ impl Node {
             Order::new(sender, reference, height, action).sign(&network, &signer)
         };
         let bundle = Bundle { controls: Vec::new(), transfers: opened.map(open).collect() };
-        let batches = vec![Arc::new(Batch::new(ValidatorId(0), height, bundle))];
+        let mut batches = vec![Arc::new(Batch::new(ValidatorId(0), height, bundle))];
+        // A leader leaves out an empty batch of its own.
+        batches.retain(|batch| !batch.transfers.is_empty());
         let done = self.perform(Task::Build {
             height,
             round,
