@@ -9,6 +9,9 @@
 | `a_lane_that_keeps_reaching_only_some_causes_few_pulls` | 4 of 12 | The test. Its limit of 25 was below the 28 pulls that the rules need if that lane leads five times | The limit follows the lane's turns, and 12 seeds run. Three of those would have failed it before [lanes sent copies](lane-that-blocks-miss.md) |
 | `validators_on_thin_links_add_little_to_the_wait` | 4 of 8 | The system, in its speed. The 99th percentile is 816 to 1,083 ms, against a limit of 890 | The story is unchanged, and `known_limit_validators_on_thin_links_always_add_little_to_the_wait` runs more seeds |
 
+The pulls' earlier total of 60 is missed with some seeds, by up to five, and is kept as an expected failure.
+The story of a new link shares the second one's measure. One old batch had one leader told in 3 of 11 seeds, so it allows one and no more.
+
 The story of ten late validators is of the same kind. With one seed of twelve, two nodes time out on a late leader, which costs no round.
 `validators_whose_messages_come_late_cost_no_timeout` holds its first seed to none, and `known_limit_validators_whose_messages_come_late_never_cost_a_timeout` runs more.
 A longer timeout for leaders that are known to be late would end that, and would give every liar that time too.

@@ -102,10 +102,17 @@ fn a_batch_that_trails_its_proposal_a_little_is_not_pulled() {
 
 #[test]
 fn a_lane_that_keeps_reaching_only_some_causes_few_pulls() {
-    (1..=12).for_each(pay_at_a_lane_that_reaches_only_some);
+    (1..=12).for_each(|seed| _ = pulls_of_a_lane_that_reaches_only_some(seed));
 }
 
-fn pay_at_a_lane_that_reaches_only_some(seed: u64) {
+#[test]
+#[should_panic(expected = "too many were pulled")]
+fn known_limit_a_lane_that_keeps_reaching_only_some_causes_under_sixty_pulls() {
+    let most = (1..=12).map(pulls_of_a_lane_that_reaches_only_some).max();
+    assert!(most < Some(60), "too many were pulled: {most:?}");
+}
+
+fn pulls_of_a_lane_that_reaches_only_some(seed: u64) -> usize {
     let mut network = steady(seed, 7);
     network.impose(Rule::lose(0, 3..7).of_kinds([Kind::Batch]));
     let (sent, mut turns) = (tap(&mut network), 0);
@@ -121,11 +128,12 @@ fn pay_at_a_lane_that_reaches_only_some(seed: u64) {
     };
     let by_hash: usize = sent.borrow().iter().map(named).sum();
     // Four nodes pull a batch in each turn of that lane, and once for each of its two hearers. They would
-    // pull 120 if every leader named it.
+    // pull 120 if every leader named it. One round more allows for retries.
     let most = 4 * (turns + 3);
     assert!(by_hash < most, "{by_hash} were pulled by their hashes with seed {seed}");
     let pulled = network.counts().pulled_batches as usize;
     assert!(4 * pulled < 9 * most, "{pulled} were pulled with seed {seed}");
+    pulled
 }
 
 #[test]

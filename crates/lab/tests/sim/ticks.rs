@@ -90,7 +90,7 @@ fn nothing_is_pulled_while_the_batches_of_a_block_keep_coming() {
 }
 
 /// Has machine 0 miss the batches of `lanes` for three blocks. Returns whether it then distrusts one
-/// of them, which shows in that it tells most leaders what it holds. One old batch has that told to few.
+/// of them, which shows in that it tells most leaders what it holds. One old batch has that told to one.
 fn distrusts_after_pulling(network: &mut Simulation, lanes: &[usize]) -> bool {
     let lose = |&lane: &usize| {
         let is_own = move |it: &Message| matches!(it, Message::Consensus(Consensus::Batch(it)) if it.lane().0 as usize == lane);
@@ -106,7 +106,9 @@ fn distrusts_after_pulling(network: &mut Simulation, lanes: &[usize]) -> bool {
         Message::Consensus(Consensus::Holding { height, .. }) => Some(height),
         _ => None,
     });
-    BTreeSet::from_iter(told).len() > 3
+    let heights = BTreeSet::from_iter(told).len();
+    assert!(!(2..=3).contains(&heights), "{heights} leaders were told");
+    heights > 3
 }
 
 #[test]
