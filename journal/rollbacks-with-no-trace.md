@@ -8,7 +8,7 @@ In the first run all machines lose power at height h, and a quorum returns. In t
 
 Only state outside the snapshot can tell. A signer on another machine is such state: the node's record and the guard check each other. A counter on a second volume would be rolled back with a virtual machine, and one in a token would cost a write to the token for every vote. Neither can be a default: a node cannot know which path lies outside its snapshots, and a guessed one that a container loses at each start would either prove nothing or halt the chain after a power cut. So neither was built.
 
-A node's archive is outside the snapshot too, so [a start in a halt looks at it](bugs/start-ignored-the-archive.md). That misses a rollback within the epoch that is not uploaded yet, and one while the archive is out of reach. A later anchor, checkpoint or verified header already kept a node from voting.
+A node's archive is outside the snapshot too, so [a start in a halt looks at it](bugs/start-ignored-the-archive.md). That misses a rollback within the epoch that is not uploaded yet, one while the archive is out of reach, and a node whose archive is on the same volume or that has none. A second reader found the proof sound only for a node with no state outside its disk. Acting on an archive's late answer, and a counter outside that an operator sets up, are untried. A later anchor, checkpoint or verified header already kept a node from voting.
 
 Test: `known_limit_a_quorum_that_is_rolled_back_with_no_trace_does_not_fork`.
 

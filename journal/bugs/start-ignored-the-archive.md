@@ -11,6 +11,8 @@
 **Two bugs of the first fix,** both shown by a tester of the core.
 
 - The wait ended at the first failed look, so an archive that was mounted five seconds after the start did not prevent the fork. Now only an answer ends it, and the node looks four times a second meanwhile.
-- A node that merely lagged marked its intact record as lost, if wiped peers had synced up to its height. Their reports say that they lack blocks, which explains the stall. Leaving such a node to sign looked enough, and was not: of four rolled-back nodes the first to mark its record would explain the stall to the other three, who are a quorum. So the node signs nothing below the archive's end, and marks its record only if nobody explains the stall. If it was rolled back after all, the last certificate shows that once it has the blocks. Those that the certificate does not name are under a third of the weight.
+- A node that merely lagged marked its intact record as lost, if wiped peers had synced up to its height. Their reports say that they lack blocks, which explains the stall. Leaving such a node to sign looked enough, and was not: of four rolled-back nodes the first to mark its record would explain the stall to the other three, who are a quorum. So a stall lets the node sign nothing below the archive's end, and it marks its record only if nobody explains the stall. If it was rolled back after all, the last certificate shows that once it has the blocks. Those that the certificate does not name are under a third of the weight, and count as faulty.
+
+**What is left,** by a second reader. An answer that comes after the node has begun to sign revokes nothing, and a claim that is overdue lets it sign with no look at the archive.
 
 **Tests.** `a_snapshot_from_before_the_archives_end_is_held_back_and_stays_so`, `a_snapshot_is_held_back_by_an_archive_that_comes_up_after_its_first_look` and `a_node_that_lags_beside_wiped_ones_keeps_its_record_and_votes_once_it_has_the_blocks`.

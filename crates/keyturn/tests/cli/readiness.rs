@@ -172,7 +172,8 @@ fn a_key_whose_passphrase_is_lost_does_not_count_as_ready() {
     let _node = Signer(with_passphrase("node --home net/node0").stderr(log).spawn().unwrap());
     until("it votes", || fs::read_to_string(sandbox.path("log")).unwrap().contains("INFO voting"));
     fs::write(sandbox.path("passphrase"), "another").unwrap();
-    until("it counts on no key that a restart would not open", || has_unusable_key(&net));
+    wait_blocks(&net, 0, 20);
+    assert!(has_unusable_key(&net), "it counts on a key that a restart would not open");
     wait_blocks(&net, 0, 2);
     fs::write(sandbox.path("passphrase"), "sesame").unwrap();
     is_named_while_gone(&sandbox, &net, "passphrase");
