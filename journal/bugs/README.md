@@ -403,6 +403,8 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Signatures were dropped before their upload](signatures-dropped-before-upload.md)
 - [Signers prepared a block that no node had stored](signers-prepared-an-unstored-block.md)
 - [A power cut showed an old mark, and the record counted as a copy](power-cut-showed-an-old-mark.md)
+- [A lost certificate was never asked of a follower that had it](certificate-was-not-asked-of-a-follower.md)
+- [Five holes in the claims of transactions](holes-in-the-claims-of-transactions.md)
 - [A signer told its operator of keys in its memory, not of its files](signer-answers-from-memory.md)
 - [A signer was not told that its guard had been found out](signer-not-told-of-a-rival.md)
 - [A signer overlooked the loss of its token's files and keys](signer-overlooked-its-token.md)

@@ -10,4 +10,4 @@
 
 **Cost.** One more sync for such a node, in a block whose batches were on its disk already. Keys that sign slowly pay it too, where it is small beside the signature.
 
-**Test.** `a_signer_is_asked_for_no_vote_before_the_blocks_contents_are_on_disk`.
+**Test.** The tester's script, adapted to kill whatever the nodes have written, halts the build before the fix and passes with it, with a standby and with a wiped leader. The repository has `a_signer_is_asked_for_no_vote_before_the_blocks_contents_are_on_disk`.

@@ -9,7 +9,8 @@ use keyturn_storage::{Proofs, without};
 use rangemap::RangeSet;
 
 use super::backfill::Backfill;
-use super::peers::{Peers, Worth};
+use super::peers::{Peers, Source, Worth};
+use super::stocks;
 use crate::Peer;
 use crate::executor::{Chain, Failure};
 use crate::sync::Ask;
@@ -49,8 +50,15 @@ impl Certificates {
 
     /// Notes the highest missing ones that this pass has not sought, unless they will come with
     /// their bodies. A pass goes down through all gaps. The next waits for a pause, or a new peer.
-    fn note_gap(&mut self, chain: &Chain, backfill: &Backfill, peers: &Peers) {
+    fn note_gap(&mut self, chain: &Chain, backfill: &Backfill, peers: &mut Peers) {
         let missing = chain.storage.missing_certificates();
+        // A guest that linked while it was loading has claimed no block, and only an answer corrects that.
+        let is_unknown = |(peer, it): (Peer, &Source)| {
+            matches!(peer, Peer::Guest(_)) && it.claim == Height::GENESIS
+        };
+        if !missing.is_empty() && peers.sources().any(is_unknown) {
+            stocks::refresh(peers);
+        }
         self.sought = &self.sought & &missing;
         let next = |sought: &RangeSet<u64>| {
             let unsought = without(missing.clone(), sought.iter().chain([&backfill.heights()]));
