@@ -6,9 +6,18 @@ Each case has the same form. Two runs give a set of processes the same files and
 
 In the first run all machines lose power at height h, and a quorum returns. In the second the volumes are snapshotted at h, the chain goes on, and that quorum is rolled back. Bytes, inodes and birth times are the same, and those who know better are down.
 
-Only state outside the snapshot can tell. A signer on another machine is such state: the node's record and the guard check each other. A counter on a second volume would be rolled back with a virtual machine, and one in a token would cost a write to the token for every vote. Neither can be a default: a node cannot know which path lies outside its snapshots, and a guessed one that a container loses at each start would either prove nothing or halt the chain after a power cut. So neither was built.
+The proof holds for a node whose state is all inside the snapshot, as it is by default. So only state outside can tell, and only if it is in reach and was written after the snapshot.
 
-A node's archive is outside the snapshot too, so [a start in a halt looks at it](bugs/start-ignored-the-archive.md). That misses a rollback within the epoch that is not uploaded yet, one while the archive is out of reach, and a node whose archive is on the same volume or that has none. A second reader found the proof sound only for a node with no state outside its disk. Acting on an archive's late answer, and a counter outside that an operator sets up, are untried. A later anchor, checkpoint or verified header already kept a node from voting.
+| State outside | What it catches | What it misses |
+|---|---|---|
+| A signer on another machine | Every rollback of the node, since its guard stores each vote before that leaves. The node's record likewise catches a rollback of the signer | A rollback of both |
+| The node's archive | A rollback by two blocks or more below its end. [A start in a halt looks at it](bugs/start-ignored-the-archive.md), and a later answer counts until the node has its seat | The epoch that is not uploaded yet, an archive in the same snapshot, and an archive that is out of reach until other blocks have committed |
+| A later anchor, checkpoint or verified header | All below it | All above it |
+
+A counter on a second volume or in a token would be a weaker guard: it needs a write for every vote too, and holds less. So an operator who can set up a place outside the snapshots runs a signer there, and we built no counter.
+Nor can either be a default. A node cannot know which path lies outside its snapshots, and a guessed one that a container loses at each start would either prove nothing or halt the chain after a power cut.
+
+The gap of an archive that is out of reach has the same proof. In the first run the power cut has hit the archive too, and it does not return. The nodes must vote after some time, so they do in the second.
 
 Test: `known_limit_a_quorum_that_is_rolled_back_with_no_trace_does_not_fork`.
 
@@ -16,6 +25,7 @@ Test: `known_limit_a_quorum_that_is_rolled_back_with_no_trace_does_not_fork`.
 
 In the first run three validators lose power at height h and return. In the second, copies of two are resumed at h while the originals are off, and go on with the fourth. Then those stop, and the three originals return. Nothing has written to their disks, and nobody who knows is up.
 A `resume` cannot reach a machine that is off, and cannot tell it from one that is destroyed, for which it must work. Only a write to the old disk helps, and `record send` is that.
+The proof again leaves out state outside that disk. A left machine that shares a signer or an archive with its successor is stopped by it, as in the table above.
 
 Test: `known_limit_machines_that_were_left_in_a_halt_with_their_records_do_not_fork`.
 

@@ -3,8 +3,20 @@
 mod common;
 
 use common::Process;
-use keyturn_chain::Height;
-use keyturn_consensus::{Input, Standing};
+use keyturn_chain::{Height, Occupant, SeatId};
+use keyturn_consensus::{CLAIM_PATIENCE, Input, SeatIds, Standing};
+
+const INTACT: [(u32, bool); 2] = [(0, false), (1, false)];
+const EARLIER_START: Occupant = Occupant { id: SeatId([1; 16]), since: Height(1) };
+
+/// A process at height 5 of a seat that is vacant, or that names the start before it.
+fn restarted(occupant: Option<Occupant>) -> Process {
+    let earlier = SeatIds::start(None, EARLIER_START.id.0);
+    let ids = occupant.map(|_| SeatIds::start(Some(earlier), [2; 16]));
+    let mut process = Process::start(Height(4), |start| start.ids = ids);
+    process.open(Height(5), occupant);
+    process
+}
 
 fn stalled_beside(peers: [(u32, bool); 2]) -> Process {
     let mut process = Process::start(Height(5), |_| {});
@@ -28,4 +40,44 @@ fn a_node_that_lags_beside_wiped_ones_keeps_its_record_and_votes_once_it_has_the
     process.skip_to(Height(9));
     process.stall([(0, false), (1, false)]);
     assert_eq!(process.core.standing(), Standing::Voting);
+}
+
+#[test]
+fn an_archive_that_answers_late_holds_back_a_node_that_has_begun_to_sign() {
+    for occupant in [None, Some(EARLIER_START)] {
+        let mut process = restarted(occupant);
+        process.stall(INTACT);
+        assert!(process.core.is_voting());
+        process.core.step(Input::Archived(Height(8)));
+        assert!(!process.core.is_voting(), "{occupant:?}");
+        process.stall(INTACT);
+        assert_eq!(process.core.standing(), Standing::HeldBack);
+    }
+}
+
+#[test]
+fn a_late_answer_that_a_power_cut_or_a_lag_explains_needs_no_operator() {
+    for occupant in [None, Some(EARLIER_START)] {
+        let mut process = restarted(occupant);
+        process.stall(INTACT);
+        process.core.step(Input::Archived(Height(5)));
+        assert!(process.core.is_voting());
+        process.core.step(Input::Archived(Height(8)));
+        process.open(Height(9), occupant);
+        process.stall(INTACT);
+        assert!(process.core.is_voting() && !process.core.is_record_lost());
+    }
+}
+
+#[test]
+fn a_claim_is_overdue_only_from_the_end_of_the_archive_on() {
+    let end = Height(5 + 2 * CLAIM_PATIENCE);
+    let mut process = restarted(Some(EARLIER_START));
+    process.core.step(Input::Archived(end));
+    for height in (6..=end.0 + CLAIM_PATIENCE).map(Height) {
+        process.open(height, Some(EARLIER_START));
+        (0..2).for_each(|peer| process.hear(peer, false, false, Vec::new()));
+        assert!(height >= end || !process.core.is_voting(), "it signs at {height}");
+    }
+    assert!(process.core.is_voting());
 }

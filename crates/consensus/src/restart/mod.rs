@@ -127,6 +127,16 @@ impl Regime {
             Self::Named(tenancy) => tenancy.doubt(found, scene),
         }
     }
+
+    /// Rule R5. An archive may answer after a stall has let the process sign, and then ends that.
+    fn on_behind_archive(&mut self, survey: &Survey, open: Height) {
+        match self {
+            _ if self.is_overruled() => {}
+            Self::Vacant(vacancy) => vacancy.on_behind_archive(survey, open),
+            // Nor does its claim become overdue.
+            Self::Named(tenancy) => tenancy.on(Event::LeftBehind),
+        }
+    }
 }
 
 #[derive(Debug, Clone)]
@@ -293,8 +303,11 @@ impl Restart {
     pub fn conclude(&mut self, scene: &mut Scene<'_>) {
         // Rule R5. A block after the open one shows that a quorum had stored the open one. If a quorum
         // now stands before that, some have lost blocks, and unless they say so, perhaps this one.
-        let survey = &self.found.survey;
-        if self.archived > scene.open.height
+        let (survey, is_behind_archive) = (&self.found.survey, self.archived > scene.open.height);
+        if is_behind_archive {
+            self.regime.on_behind_archive(survey, scene.open.height);
+        }
+        if is_behind_archive
             && self.warrant(scene.open.height).is_none()
             && survey.has_stalled(scene.open, scene.own)
         {

@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use keyturn_chain::{
-    Allocation, Amount, Ballot, Committee, Founder, Genesis, Header, Height, Roster, Round,
-    Schedule, Statement, ValidatorId, Vote, Weight,
+    Allocation, Amount, Ballot, Committee, Founder, Genesis, Header, Height, Occupant, Roster,
+    Round, Schedule, Statement, ValidatorId, Vote, Weight,
 };
 use keyturn_consensus::{Core, Guarding, Input, Report, Start};
 use keyturn_crypto::{Hash, Keyring, Keys, Scheme, SecretKey};
@@ -130,7 +130,11 @@ impl Process {
     }
 
     pub fn skip_to(&mut self, open: Height) {
-        self.core.step(Input::Open(open, self.schedule.clone(), None));
+        self.open(open, None);
+    }
+
+    pub fn open(&mut self, height: Height, occupant: Option<Occupant>) {
+        self.core.step(Input::Open(height, self.schedule.clone(), occupant));
     }
 
     /// The chain stalls. These peers have just started, and each says whether its record is lost.

@@ -228,6 +228,13 @@ impl Vacancy {
         }
     }
 
+    /// A process that knows its votes, or is past them, does not rest on a stall.
+    pub fn on_behind_archive(&mut self, survey: &Survey, open: Height) {
+        if self.knows_from.is_none() && !self.is_settled(survey, open) {
+            self.on_doubt();
+        }
+    }
+
     /// Rule R10: a copy may have begun to sign meanwhile, so it passes rule R4 again.
     pub fn on_left_behind(&mut self, survey: &mut Survey, open: &OpenHeight) {
         let is_settled = self.is_settled(survey, open.height);

@@ -47,10 +47,14 @@ fn remove_headers(sandbox: &Sandbox, epochs: impl Iterator<Item = u64>) {
     epochs.for_each(|epoch| fs::remove_file(headers(sandbox, epoch)).unwrap());
 }
 
-/// A node that has gone back with no trace then votes, as it must after a power cut.
+/// A node that has gone back with no trace then votes, as it must after a power cut. The archive returns
+/// once other blocks have given it the seat.
 pub fn start_while_the_archive_is_away(sandbox: &Sandbox, net: &Localnet) {
     fs::rename(sandbox.path("history"), sandbox.path("away")).unwrap();
     start_until_voting(net);
+    await_status(&net.node(0).unwrap(), "it has the seat", |now| {
+        now.seat.as_ref().is_some_and(|seat| seat.own)
+    });
     fs::rename(sandbox.path("away"), sandbox.path("history")).unwrap();
 }
 
@@ -80,6 +84,29 @@ fn a_snapshot_is_held_back_by_an_archive_that_comes_up_after_its_first_look() {
     fs::rename(sandbox.path("away"), sandbox.path("history")).unwrap();
     let now = await_status(&node, "it has decided", |now| now.record_lost || now.voting);
     assert!(!now.voting, "{now:?}");
+}
+
+#[test]
+fn a_snapshot_that_has_begun_to_vote_stops_once_its_archive_answers() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { archive: Some(directory(&sandbox)), ..quick(2) });
+    let node = net.node(0).unwrap();
+    await_status(&node, "it uploads", |now| now.archived >= Some(Height(9)));
+    net.down().unwrap();
+    sandbox.snapshot("net", "old");
+    start_until_voting(&net);
+    let later = status(&node).unwrap().height + 30;
+    await_status(&node, "it is archived", |now| now.archived >= Some(later));
+    net.down().unwrap();
+    fs::remove_dir_all(sandbox.path("net")).unwrap();
+    sandbox.snapshot("old", "net");
+    // The other validator is held back, so nothing commits.
+    fs::remove_dir_all(net.home(1).data_dir()).unwrap();
+    fs::rename(sandbox.path("history"), sandbox.path("away")).unwrap();
+    net.start(&[0, 1]).unwrap();
+    await_status(&node, "it has given up on its archive", |now| now.voting);
+    fs::rename(sandbox.path("away"), sandbox.path("history")).unwrap();
+    await_status(&node, "it has stopped", |now| !now.voting);
 }
 
 #[test]
