@@ -10,6 +10,12 @@
 
 **Cost.** With an unkeyed member, a script needs `--at` until over a third of the weight votes.
 
-**Test.** `only_a_validator_that_votes_or_is_held_back_counts_as_heard`.
+**Test.** `only_a_validator_that_votes_counts_as_heard`.
 
-**What is left.** The tester then showed a third way: the fourth validator had moved, and its old machine was up and held back. That proves the same keys as a restored backup and is as strange to the seat, so no node can tell the two apart. Only asking for `--at` whenever another validator does not vote would close it, which breaks every script that follows release 0.4.0's steps for a network that is restored. `known_limit_a_script_resumes_no_node_that_hears_only_an_old_machine_of_another` shows it.
+**A third way.** The tester then showed that the fourth validator had moved, and its old machine was up and held back. That proves the same keys as a restored backup and is as strange to the seat, so no node can tell the two apart. So that path is deleted, and only a validator that votes counts as heard.
+
+**Its cost.** A script that resumes a network whose validators were all restored needs `--at`, which release 0.4.0 did not ask for there. Its guide's own example gives `--at`.
+
+**What stays.** Over a third of the weight that votes, since that has a member of every quorum, and a lone validator, who has no other operator to ask. We did not take "all others vote" for enough: beside a validator that is a quorum alone, one old machine would pass again.
+
+**Test.** `a_script_resumes_no_node_that_hears_only_an_old_machine_of_another`.

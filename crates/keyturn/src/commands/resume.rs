@@ -184,16 +184,15 @@ async fn settled_network(node: &Node) -> Result<NetworkStatus> {
 }
 
 /// Every quorum includes one of any validators that weigh over a third. So if that many vote here, no
-/// block can be replaced that the others have committed. And a node that is held back has proved its keys,
-/// and would have sent its headers. Any other reason may be that of a standby, or of no process at all.
+/// block can be replaced that the others have committed. A node that does not vote shows nothing, since
+/// it may be a machine that its validator has left. A lone validator has no other operator to ask.
 fn require_no_later_block(network: &NetworkStatus) -> Result<()> {
-    let hears_all = network.unknown.is_empty()
-        && network.missing.iter().all(|it| it.reason == Absence::HeldBack);
-    if hears_all || 3 * network.voting_weight.0 > network.total_weight.0 {
+    let is_alone = network.missing.iter().any(|it| it.weight == network.total_weight);
+    if is_alone || 3 * network.voting_weight.0 > network.total_weight.0 {
         return Ok(());
     }
-    let cause = "validators that this node does not hear may hold later blocks, so it is not resumed. \
-                 Start those, or name the chain's last block with --at, as all operators confirm it";
+    let cause = "validators that do not vote here may hold later blocks, so the node is not resumed. \
+                 Start any that are down, or name the chain's last block with --at, as all operators confirm it";
     Err(failure("refused", cause))
 }
 
@@ -218,7 +217,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_validator_that_votes_or_is_held_back_counts_as_heard() {
+    fn only_a_validator_that_votes_counts_as_heard() {
         let passes_beside = |reason: Absence| {
             let network = serde_json::from_value(json!({
                 "height": 9, "halted": true, "quiet_ms": 9000, "cut_off": false, "follower": false,
@@ -228,8 +227,8 @@ mod tests {
             }));
             require_no_later_block(&network.unwrap()).is_ok()
         };
-        assert!(passes_beside(Absence::HeldBack));
-        for reason in [Absence::NoKey, Absence::OldBuild, Absence::Behind, Absence::NoLink] {
+        use Absence::*;
+        for reason in [HeldBack, NoKey, OldBuild, Behind, NoLink] {
             assert!(!passes_beside(reason), "{reason:?}");
         }
     }

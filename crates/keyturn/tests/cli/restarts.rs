@@ -236,8 +236,7 @@ fn a_lone_validator_that_is_moved_by_copying_goes_on_once_it_is_resumed() {
 }
 
 #[test]
-#[should_panic(expected = "an old machine passes for its validator")]
-fn known_limit_a_script_resumes_no_node_that_hears_only_an_old_machine_of_another() {
+fn a_script_resumes_no_node_that_hears_only_an_old_machine_of_another() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(2));
     net.down().unwrap();
@@ -250,8 +249,8 @@ fn known_limit_a_script_resumes_no_node_that_hears_only_an_old_machine_of_anothe
     net.start(&[0, 1]).unwrap();
     let is_held = |node| reason(&net, node).is_some_and(|it| it.starts_with("held back"));
     until("both are held back", || is_held(0) && is_held(1));
-    let (status, _) = sandbox.run("resume --home net/node0");
-    assert_ne!(status, 0, "an old machine passes for its validator");
+    assert!(sandbox.fails("refused", "resume --home net/node0").contains("--at"));
+    assert!(is_held(0));
 }
 
 #[test]
