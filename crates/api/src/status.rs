@@ -56,8 +56,8 @@ pub struct Status {
 }
 
 /// What a node with no link to a voter tells its clients and its operator.
-pub const STRANDED: &str = "the node has no link to a validator that votes, so it can neither pass \
-    on payments nor tell how far the chain has got; `peers` in its config.toml must name one";
+pub const STRANDED: &str = "the node has no link to a validator that votes among its peers, so it can \
+    neither pass on payments nor tell how far the chain has got; `peers` in its config.toml must name one";
 
 /// The process that may sign for a validator, as of the node's last block.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

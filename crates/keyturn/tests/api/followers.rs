@@ -24,6 +24,7 @@ const NO_VOTER: &str = "no link to a validator that votes";
 /// A node beside those of the network. It is killed when this is dropped.
 struct Extra<'a> {
     net: &'a Net,
+    home: Home,
     config: Config,
     process: Child,
 }
@@ -76,7 +77,7 @@ impl<'a> Extra<'a> {
             fs::copy(first.dir().join("signer.json"), home.dir().join("signer.json")).unwrap();
         }
         let process = keyturn(net, &format!("node --home extra{port}")).spawn().unwrap();
-        let extra = Self { net, config, process };
+        let extra = Self { net, home, config, process };
         until("it listens", async || net.http.get(extra.url("/")).send().await.ok()).await;
         extra
     }
@@ -203,6 +204,27 @@ async fn a_follower_with_no_validator_for_a_peer_names_that_as_the_cause() {
         operator(index).approve(proposed.proposal).await.unwrap();
     }
     follower.await_stranded("stalled").await;
+}
+
+#[tokio::test]
+async fn a_follower_that_only_an_unlisted_validator_has_dialled_is_stranded_until_it_lists_that() {
+    let net = Net::up(&settings(4)).await;
+    let nobody = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let follower = Extra::start(&net, &nobody.local_addr().unwrap().to_string(), None).await;
+    let list = |home: Home, address: &str| {
+        let mut config = home.config().unwrap();
+        config.peers.push(address.parse().unwrap());
+        home.write_config(&config).unwrap();
+    };
+    list(net.localnet.home(0), &follower.config.p2p.to_string());
+    until("its one validator has vouched for its height", async || {
+        (follower.get(paths::STATUS).await.ok()["caught_up"] == true).then_some(())
+    })
+    .await;
+    follower.await_stranded("stalled").await;
+
+    list(follower.home.clone(), peer(&net, 0));
+    follower.ready().await.get(paths::SUPPLY).await.ok();
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use keyturn_protocol::wiring::{self, LinkNotice, Mail};
 use keyturn_protocol::{Consensus, Event, Input, Message, Outgoing, Replica, Standing, executor};
 use tokio::sync::watch;
 
-use super::barrier::{Barrier, Word};
+use super::barrier::{Barrier, Word, are_believed};
 use super::inbox::{Command, Inbox};
 use super::post::Post;
 use super::remote_keys::LeaseTerm;
@@ -137,6 +137,13 @@ impl Net {
         }
     }
 
+    /// Whether no read of a follower could pass its barrier, whatever the linked validators answer.
+    fn lacks_peers_to_believe(&self) -> bool {
+        self.replica.outlook().is_some_and(|it| {
+            !are_believed(it.linked.iter().copied(), it.committee, self.mesh.listed_validators())
+        })
+    }
+
     fn obey(&mut self, now: Duration, command: Command) -> Result<()> {
         match command {
             Command::Input(input) => {
@@ -203,7 +210,8 @@ impl Net {
     fn publish(&mut self) {
         self.collects_at.store(self.replica.collects_at().as_micros() as u64, Relaxed);
         self.mesh.set_ration(self.replica.ration());
-        let status = self.replica.status();
+        let mut status = self.replica.status();
+        status.stranded |= status.follows && self.lacks_peers_to_believe();
         if status.caught_up {
             self.head_start = None;
         }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use keyturn_chain::{Height, ValidatorId};
+use keyturn_chain::{Committee, Height, ValidatorId};
 use keyturn_mesh::{Bound, Question};
 use keyturn_protocol::{Outlook, Peer};
 use tokio::sync::oneshot;
@@ -142,18 +142,23 @@ impl Inquiry {
         listed: &[ValidatorId],
     ) -> bool {
         let reached = self.bounds.iter().filter(|(_, bound)| *bound <= tip).map(|(id, _)| *id);
-        let weight = committee.weight_of(reached.clone());
         match self.question.wanted {
-            Bound::OwnCommits => committee.is_quorum(weight),
-            // A third of the weight includes an honest validator. A node that is linked to less
-            // has only the word of the peers that its operator chose.
-            Bound::Chain => {
-                let count = reached.filter(|id| listed.contains(id)).count();
-                !weight.is_under_a_third_of(committee.total_weight())
-                    || (count > 0 && 2 * count >= listed.len())
-            }
+            Bound::OwnCommits => committee.is_quorum(committee.weight_of(reached)),
+            Bound::Chain => are_believed(reached, committee, listed),
         }
     }
+}
+
+/// Whether the word of `validators` is enough for a node that is no validator. A third of the weight
+/// includes an honest one. A node that is linked to less has only the peers that its operator chose.
+pub fn are_believed(
+    validators: impl Iterator<Item = ValidatorId> + Clone,
+    committee: &Committee,
+    listed: &[ValidatorId],
+) -> bool {
+    let count = validators.clone().filter(|id| listed.contains(id)).count();
+    !committee.weight_of(validators).is_under_a_third_of(committee.total_weight())
+        || (count > 0 && 2 * count >= listed.len())
 }
 
 impl Waiters {

@@ -1,4 +1,4 @@
-use keyturn_chain::{Committee, Founder, Genesis, SeatId, Weight};
+use keyturn_chain::{Founder, Genesis, SeatId, Weight};
 use keyturn_crypto::{Scheme, SecretKey, Signer};
 use keyturn_governance::Seats;
 
