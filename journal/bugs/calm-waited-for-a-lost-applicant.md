@@ -9,4 +9,4 @@ The simulated operators never did what real ones must, which is to run `join` ag
 
 **Fix.** In the calm, after two postponements, they now give such an applicant a new record. The node is unchanged.
 
-**Test.** None of its own. That seed takes another course on today's code.
+**Test.** `known_limit_before_version_5_a_needed_newcomer_that_has_lost_its_record_is_seated` shows the wait. That seed takes another course on today's code.
