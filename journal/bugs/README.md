@@ -487,6 +487,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [One client freezes the API, or makes a node take gigabytes](unbounded-requests.md)
 - [Skipped epochs that could not be finished piled up on a pruning node](unfinished-epochs-filled-the-disk.md)
 - [A node that nobody heard kept openings for 30 s](unheard-node-keeps-openings.md)
+- [A follower that could answer no read said that it was ready](unlisted-validator-left-a-follower-ready.md)
 - [A transfer with no reference paid again once its note was gone](unnamed-transfer-paid-twice.md)
 - [A draft with no reference paid again when its job was repeated](unnamed-draft-paid-twice.md)
 - [The gateway called a declined hold held](repeat-called-a-declined-hold-held.md)

@@ -11,6 +11,8 @@ mod credential;
 mod damage_tests;
 mod faults;
 mod fingerprints;
+#[cfg(test)]
+mod flood_tests;
 mod guard;
 mod lease;
 #[cfg(test)]

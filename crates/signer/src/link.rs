@@ -22,7 +22,7 @@ use crate::{Claim, Credential, Guarded, Role};
 /// In order of preference. Release 0.3 speaks the second, which lacks [`Reply::TakenWithIds`].
 const PROTOCOLS: [&[u8]; 2] = [b"keyturn-signer/3", b"keyturn-signer/2"];
 /// The longest statement is an answer that shows a peer of release 0.2 all its votes of a long stall.
-const MAX_FRAME_BYTES: usize = 32 << 20;
+pub const MAX_FRAME_BYTES: usize = 32 << 20;
 
 /// Drawn by a node's process at its start.
 pub type ProcessId = [u8; 16];

@@ -3,13 +3,12 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::time::{Duration, Instant};
 
 use keyturn_chain::{Ballot, ValidatorId};
 use keyturn_crypto::{Scheme, SecretKey, Suite};
 use keyturn_files::KeyDir;
 
-use crate::tests::{A, B, NETWORK, Running, STARTING, VOTING, at, of_suite, take, vote};
+use crate::tests::{A, B, NETWORK, Running, STARTING, VOTING, at, of_suite, take, until, vote};
 use crate::{KeyStore, Lease, Role};
 
 fn watched() -> (Running, SocketAddr) {
@@ -24,15 +23,6 @@ fn value(address: SocketAddr, series: &str) -> u64 {
     socket.read_to_string(&mut scrape).unwrap();
     let name = format!("keyturn_signer_{series} ");
     scrape.lines().find_map(|line| line.strip_prefix(&name)).expect(&scrape).parse().unwrap()
-}
-
-#[track_caller]
-fn until(mut holds: impl FnMut() -> bool) {
-    let started = Instant::now();
-    while !holds() {
-        assert!(started.elapsed() < Duration::from_secs(60));
-        std::thread::sleep(Duration::from_millis(20));
-    }
 }
 
 #[test]

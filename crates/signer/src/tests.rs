@@ -80,6 +80,15 @@ pub fn take(lease: &mut Lease) -> (Keyring, Guarded) {
     }
 }
 
+#[track_caller]
+pub fn until(mut holds: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !holds() {
+        assert!(started.elapsed() < Duration::from_secs(60));
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
 pub fn of_suite(keyring: &Keyring, suite: Suite) -> Signer {
     Signer::new(keyring.0.iter().filter(|key| suite.contains(key.public().scheme)).cloned())
         .unwrap()

@@ -64,6 +64,7 @@ mod scratch;
 mod seats;
 mod services;
 mod signer;
+mod signer_floods;
 mod support;
 mod token;
 #[cfg(feature = "protocol-2")]

@@ -6,6 +6,7 @@ mod delivery;
 mod floods;
 mod identities;
 mod loading;
+mod restarts;
 mod strangers;
 
 use std::collections::BTreeSet;
@@ -29,18 +30,26 @@ fn signer(id: u32, suite: Suite) -> Signer {
 }
 
 fn genesis(name: &str) -> Genesis {
+    genesis_of(name, 4)
+}
+
+fn genesis_of(name: &str, validators: u32) -> Genesis {
     let founder =
         |id| Founder::sign(name, format!("{id}"), Weight(1), &signer(id, Suite::CLASSICAL));
     Genesis::new(
         name.into(),
         0,
-        (0..4).map(founder).collect(),
+        (0..validators).map(founder).collect(),
         keyturn_ledger::allocation([]).unwrap(),
     )
 }
 
 fn committee(number: u32, suite: Suite) -> Committee {
-    let first = Roster::clone(&genesis("test").committee());
+    committee_of(&genesis("test"), number, suite)
+}
+
+fn committee_of(genesis: &Genesis, number: u32, suite: Suite) -> Committee {
+    let first = Roster::clone(&genesis.committee());
     let rekeyed =
         |member: &Member| Member { keys: signer(member.id.0, suite).keys(), ..member.clone() };
     let members = first.members.iter().map(rekeyed).collect();
