@@ -113,17 +113,28 @@ fn a_receive_that_fails_at_any_sync_can_be_repeated() {
     start_until_voting(&net);
 }
 
-/// A real power cut would need a block device, and so root.
+/// A real power cut would need a block device, and so root. This only changes what the kernel says of the disk.
 #[test]
 #[ignore = "needs strace, and the right to trace a process"]
-fn a_marks_room_is_reserved_before_it_is_written_so_that_no_old_block_can_show() {
-    let sandbox = Sandbox::new();
-    sandbox.stopped_network(&quick(1));
-    let trace = "strace -fyo trace -e trace=fallocate,write";
-    shell(&sandbox, &format!("{trace} keyturn record declare-unused --home net/node0"));
-    let trace = fs::read_to_string(sandbox.path("trace")).unwrap();
-    let first = trace.lines().find(|line| line.contains("signing.mark")).unwrap();
-    assert!(first.contains("fallocate("), "{first}");
+fn a_mark_is_synced_before_it_gets_its_name_only_where_a_power_cut_can_show_old_blocks() {
+    const MOUNT: &str = "mount -t tmpfs none /sys/dev/block && mount -t tmpfs none /proc/fs";
+    for (mode, is_needed) in [("writeback", true), ("ordered", false)] {
+        let sandbox = Sandbox::new();
+        if !with_own_mounts(&sandbox, MOUNT).status().is_ok_and(|status| status.success()) {
+            return eprintln!("skipped: this system does not let a test mount a disk");
+        }
+        sandbox.stopped_network(&quick(1));
+        let device = rustix::fs::stat(sandbox.path("net")).unwrap().st_dev;
+        let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+        let script = format!(
+            "{MOUNT} && ln -s ../../devices/disk /sys/dev/block/{major}:{minor} &&
+            mkdir -p /proc/fs/ext4/disk && printf 'rw\\ndata={mode}\\n' > /proc/fs/ext4/disk/options &&
+            strace -fyo trace -e trace=fdatasync keyturn record declare-unused --home net/node0"
+        );
+        succeed(with_own_mounts(&sandbox, &script));
+        let trace = fs::read_to_string(sandbox.path("trace")).unwrap();
+        assert_eq!(trace.contains("signing.mark.draft"), is_needed, "{mode}: {trace}");
+    }
 }
 
 #[test]

@@ -1,15 +1,16 @@
 //! The mark beside a signing record, which names the last frame that was synced.
 //!
 //! Every write of the record gets a new mark in a new file, and the mark names that file. A backup that is
-//! written over both files in place so leaves a mark that names an earlier file. Only a record's first mark is
-//! synced. So a power cut can leave an earlier one in its own file, or an empty one, but it cannot leave none.
+//! written over both files in place so leaves a mark that names an earlier file. On most mounts only a record's
+//! first mark is synced. So a power cut can leave an earlier one in its own file, or an empty one, but it
+//! cannot leave none.
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use fs_err::{File, OpenOptions};
 use keyturn_crypto::Hash;
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{major, minor, stat};
 
 use crate::durable;
 use crate::frame::{Head, Preamble};
@@ -20,6 +21,8 @@ use crate::label::FileId;
 pub(super) struct Mark {
     path: PathBuf,
     owner: Hash,
+    /// Whether a draft must be synced, lest a power cut show the earlier mark that its block held.
+    syncs_drafts: bool,
 }
 
 /// What a mark shows of its record.
@@ -34,9 +37,21 @@ fn preamble() -> Preamble {
     Preamble::new(*b"sigm", Hash::default())
 }
 
+/// Whether `data` is on ext4 with `data=writeback`, which can make a file's blocks durable before its data.
+/// The list of mounts would miss an option that is the file system's own default.
+fn may_show_old_blocks(data: &Path) -> bool {
+    let options = || {
+        let device = stat(data).ok()?.st_dev;
+        let place = format!("/sys/dev/block/{}:{}", major(device), minor(device));
+        let list = Path::new("/proc/fs/ext4").join(fs_err::read_link(place).ok()?.file_name()?);
+        fs_err::read_to_string(list.join("options")).ok()
+    };
+    options().is_some_and(|all| all.lines().any(|option| option == "data=writeback"))
+}
+
 impl Mark {
     pub fn new(data: &Path, owner: Hash) -> Self {
-        Self { path: Self::path(data), owner }
+        Self { path: Self::path(data), owner, syncs_drafts: may_show_old_blocks(data) }
     }
 
     pub fn path(data: &Path) -> PathBuf {
@@ -85,9 +100,7 @@ impl Mark {
         let (mut bytes, framing) = (preamble().to_bytes(), preamble().framing());
         framing.push(&mut bytes, 0, &(self.owner, synced))?;
         framing.push(&mut bytes, 1, &(self.owner, FileId::of(file.path())?))?;
-        // Some mounts make a file's blocks durable before its data, and a power cut then shows the earlier
-        // mark that they held. Reserved blocks read as zeros. Not every file system reserves them.
-        let _ = fallocate(file, FallocateFlags::KEEP_SIZE, 0, bytes.len() as u64);
-        file.write_all(&bytes)
+        file.write_all(&bytes)?;
+        if self.syncs_drafts { file.sync_data() } else { Ok(()) }
     }
 }
