@@ -19,26 +19,40 @@ A pacs.008 transaction with no UETR is named by its debtor agent and its `TxId`.
 | For the order that takes it | Verdict |
 |---|---|
 | A cancellation | It cannot share a signature, so a message would need 10,000 |
-| A payment of 0 | Chosen. It travels in bulks, and its outcome `zero_amount` shows what it is with no block |
+| A payment of 0 with a fixed memo | Chosen. It travels in bulks, and its id shows what it is with no block |
+
+## A claim is only a lock
+
+The first claims (72cdf332, a4577221) had three jobs. They locked the short spelling. They carried the mark against a reused `TxId`. And a payment that had come first under their reference gave the transaction its status.
+A tester found [seven holes](bugs/holes-in-the-claims-of-transactions.md) in and around them. Most came from the last two jobs, since a status then rested on two references, of which other programs know one.
+
+| Option | Verdict |
+|---|---|
+| Mend each hole | The worst has no mend. After `ACSC` from the short spelling, the own reference is either free, and pays again, or cancelled, and then release 0.4.0 says `RJCT` |
+| Remove the claims | A retry under the short spelling would again pay twice from the command line, beside a waiting transaction, and after a payment from before version 5. Programs that now show a rejection there would say "unpaid", which misleads as much |
+| Keep the lock alone | Chosen. A status comes only from the transaction's own reference. A payment under another spelling gives 409, and nothing is sent |
 
 | For the mark | Verdict |
 |---|---|
 | In the payment's memo | Release 0.4.0 knows a resend only by the exact memo, or by its own directory |
-| There, but only after version 5 | A network on version 5 would lose the mark, where a reuse is lawful |
-| In the claim's memo | Chosen for a `TxId`. The claim's id covers it, so a resend is checked with no block |
-| A claim for each UETR too | It would double the cost of all transactions, against a reuse that the standard forbids. A UETR gets its mark in the memo, after version 5 |
+| In the claim's memo | It was lost whenever another order had the claim's reference. A claim could also not be told from any other payment of 0 |
+| In a second claim, under a reference of its own | It would serve only version 5, where every `TxId` that 0.4.0 has paid is unmarked anyway |
+| In the payment's memo, after version 5 | Chosen, for a `TxId` as for a UETR. So a network that stays on version 5 has no marks, which the first claims did give it |
 
-A claim counts only against a payment in a later block. Otherwise a new transaction under an old `TxId` could claim it, and turn the resend of the paid one into a duplicate.
-Another mark under a UETR gives 409 and not `AM05`, since release 0.4.0 let a resend change its `EndToEndId`.
+Another mark gives `AM05` only if both transactions have no UETR, and each has an `EndToEndId` of its own. Otherwise it gives 409, since release 0.4.0 let a resend mend a name, or change the `EndToEndId` under a UETR.
 
 ## Cost
 
-A transaction with no UETR takes two blocks in place of one, two entries of the log, and one rejected entry in the statement. The rate of such messages was not measured.
-The command line, the libraries and gateways of 0.4.0 show the claim under the short spelling, as a rejected payment of 0. Before, they called that spelling unpaid.
+A transaction that makes a claim takes two blocks in place of one, two entries of the log, and one rejected entry in the statement. The rate of such messages was not measured.
+A transaction that meets a payment under another spelling never gets a status, even if the amounts differ. Release 0.4.0 paid it, and its gateways still do.
 
 ## What remains
 
-A payment with no mark cannot be told from another with its reference, amount and bank, since the chain has nothing else of it. Those are all payments of 0.4.0 or of JSON, and those with a UETR up to version 5.
+A payment with no mark cannot be told from another with its reference, amount and bank, since the chain has nothing else of it. Those are all payments of JSON, and all up to version 5.
 A date does not help, since a bank may date a resend anew.
+
+The command line, the libraries and gateways of 0.4.0 show the claim under the short spelling, as a rejected payment of 0 with the memo `pacs.008`. The released ones cannot be changed.
+For the others, each look-up and each conflict of both clients would have to follow a claim to another reference, and a receipt would then not match the reference that was asked for. That was not built.
+`known_limit_the_command_line_finds_a_transaction_under_its_short_bic` shows it.
 
 A dated account's claim holds its reference against payments with a `created` for one window. After that, only a gateway refuses such a payment under the short spelling. The fix is for both clients' indexes of names to count a claim as a payment. It has not been tried.

@@ -404,7 +404,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Signers prepared a block that no node had stored](signers-prepared-an-unstored-block.md)
 - [A power cut showed an old mark, and the record counted as a copy](power-cut-showed-an-old-mark.md)
 - [A lost certificate was never asked of a follower that had it](certificate-was-not-asked-of-a-follower.md)
-- [Five holes in the claims of transactions](holes-in-the-claims-of-transactions.md)
+- [Holes in the claims of transactions](holes-in-the-claims-of-transactions.md)
 - [A signer told its operator of keys in its memory, not of its files](signer-answers-from-memory.md)
 - [A signer was not told that its guard had been found out](signer-not-told-of-a-rival.md)
 - [A signer overlooked the loss of its token's files and keys](signer-overlooked-its-token.md)
@@ -467,6 +467,8 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [An export with torn last headers stopped the uploader for good](torn-export-stopped-the-uploader.md)
 - [A validator that trailed the chain lost its claims](trailing-claims.md)
 - [A transaction was signed and paid after its RjctTm](transaction-settles-after-its-reject-time.md)
+- [Two gateways both say `earlier: false` for one payment](two-gateways-both-say-not-earlier.md)
+- [A gateway calls an unknown hold `pruned` beside a full node](unknown-hold-is-called-pruned.md)
 - [A paid transaction was looked up as unpaid](transaction-was-looked-up-as-unpaid.md)
 - [A `transfer` with no reference paid again after a crash](transfer-repeated-in-doubt.md)
 - [Lost tries of settled payments stopped a wallet](tries-of-settled-payments-stopped-a-wallet.md)

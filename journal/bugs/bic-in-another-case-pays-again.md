@@ -4,6 +4,20 @@
 
 **Cause.** References differ by their letter case, and a transaction [claims](../claims-of-transactions.md) only the spelling of its own message.
 
-**Open.** No fix was tried. A BIC has 256 spellings by case, so a transaction cannot claim them all, and deriving one reference from them would pay earlier payments again. A gateway does refuse such a payment once the transaction is in the log.
+**Fix.** A transaction also asks the log for its agent in capitals and in small letters, in either length, and gets 409 if one of those has paid. That is up to four references more in a read that it made anyway.
 
-**Expected to fail:** `known_limit_a_transaction_meets_a_payment_under_its_bic_in_another_case`.
+**Test.** `a_transaction_has_no_status_from_a_payment_under_another_spelling`.
+
+## What remains
+
+A read does not see a payment that is under way or from before version 5, and asks for no mixed case. In the other order, a gateway refuses every spelling once the transaction is in the log, but the command line and the libraries do not.
+A gateway also pays under a member id or a branch's BIC in another case once the transaction's block is pruned, since only the memo tells that from a namesake such as `INV/7`.
+
+| Option | Verdict |
+|---|---|
+| Read or claim every spelling | A BIC has up to 2,304, and a message 10,000 transactions |
+| Derive one reference from all | Every earlier payment in small letters would pay again |
+| Have each payment under `x/y` claim `X/y` first | It doubles the time of payments that have nothing to do with ISO 20022, and takes references that callers of 0.4.0 may use for others |
+| Refuse a reference that begins like a BIC in small letters | `invoices/7` does, and release 0.4.0 takes it |
+
+**Expected to fail:** `known_limit_a_transaction_meets_a_payment_under_its_bic_in_mixed_case`, `known_limit_a_transfer_meets_a_transaction_under_its_bic_in_small_letters`.

@@ -4,6 +4,6 @@
 
 **Cause.** Release 0.4.0 knows a resend by the exact memo, or else by the receiver in its own directory. The mark had changed the memo.
 
-**Fix.** Up to protocol version 5, which is the last that 0.4.0 follows, a payment has that release's memo again. The mark is in [a claim](../claims-of-transactions.md).
+**Fix.** Up to protocol version 5, which is the last that 0.4.0 follows, a payment has that release's memo again. The mark [begins with version 6](../claims-of-transactions.md#a-claim-is-only-a-lock).
 
 **Test.** `a_payment_has_the_memo_by_which_release_0_4_knows_its_resend`.

@@ -4,6 +4,6 @@
 
 **Cause.** The rejection rested on the payment under the short spelling, and left the transaction's own reference free. Release 0.4.0 knows only that one.
 
-**Fix.** The gateway cancels the reference before it gives such a rejection. If a payment has come first there, that decides. A cancellation does not outrank an earlier payment under the short spelling, whose own transaction so keeps its `ACSC`.
+**Fix.** At first the gateway cancelled the reference before it gave such a rejection. That [took a signature for each transaction](holes-in-the-claims-of-transactions.md). It now gives no status from a payment under another spelling.
 
-**Test.** `a_transaction_that_another_payment_under_its_short_bic_rejects_is_cancelled`.
+**Test.** `a_transaction_has_no_status_from_a_payment_under_another_spelling`.

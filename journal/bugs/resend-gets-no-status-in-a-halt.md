@@ -4,6 +4,7 @@
 
 **Cause.** While the account's asset has no code, each message first reads the present state, since [the asset can get its decimals at any block](gateway-kept-guessed-decimals.md). A halted node refuses that read.
 
-**Open.** No fix was tried. The answer is safe, since the bank sends the message again. A fix would ask the log first, and need the currency only for transactions that have no outcome.
+**Fix.** If that read fails, the gateway asks the log. If all the message's transactions have an outcome there, it judges them by the currency as it was at the last of those, which a halted node still proves. It sends nothing on that path.
+The first try still failed for a transaction with no UETR. It asked for the other spellings in the same read, and a halted node answers only if it has all that is asked for. Those now come second.
 
-**Expected to fail:** `known_limit_a_paid_transaction_keeps_its_status_in_a_halt`.
+**Test.** `a_paid_transaction_keeps_its_status_in_a_halt`.

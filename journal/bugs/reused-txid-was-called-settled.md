@@ -13,6 +13,6 @@ A tester of payments passed the first version with an `EndToEndId` that repeats 
 | Compare the settlement date with the payment's block | A bank may date a resend anew, and would get `RJCT` for a paid transaction |
 | Mark transactions with a UETR too | A UETR is unique by its definition. Leaving those orders as they were keeps them the same at gateways of both releases |
 
-That memo [made release 0.4.0 reject resends](old-gateway-rejected-a-resend.md), so the mark has moved to [a claim](../claims-of-transactions.md). That entry has the cost, the mark of a UETR, and what remains.
+That memo [made release 0.4.0 reject resends](old-gateway-rejected-a-resend.md), so the mark moved to a claim, and then [back to the memo from version 6 on](../claims-of-transactions.md#a-claim-is-only-a-lock). That entry has the present rule, the mark of a UETR, and what remains.
 
-**Tests.** `another_payment_under_an_old_txid_is_a_duplicate_and_a_resend_is_not`, `from_version_6_another_payment_under_an_old_uetr_is_not_called_settled`.
+**Tests.** `another_payment_under_an_old_txid_is_never_settled_and_a_resend_is_never_rejected`, `from_version_6_another_payment_under_an_old_uetr_is_not_called_settled`.

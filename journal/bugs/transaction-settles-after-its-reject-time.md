@@ -10,13 +10,19 @@
 
 **Test.** `a_transaction_whose_order_is_held_up_past_its_deadline_is_rejected`.
 
+## The gateway itself handed the order in late
+
+In a halt the last height does not come, and the client went on sending an order that no node had taken. It now gives an attempt up at the first deadline in its bulk, and the gateway cancels the reference. The bulk's other payments are signed again.
+
+**Test.** `an_order_that_no_node_has_taken_is_not_sent_after_its_deadline`.
+
 ## What remains
 
-If blocks come late, the last height comes after the deadline. `known_limit_a_transaction_whose_deadline_passes_in_a_halt_is_rejected` shows that.
+A node that has taken the order keeps it. If blocks come late, its last height comes after the deadline. `known_limit_a_transaction_whose_deadline_passes_in_a_halt_is_rejected` shows that.
 
 | Option | Verdict |
 |---|---|
 | End the order's life early | Done. It counts blocks, so it does not help in a halt |
-| Send the cancellation at the deadline, beside the order | Not built. The order is in the validators' pools first, and whoever holds it can still have it committed |
+| Send the cancellation at the deadline, beside the order | Done, and that test still fails. The order is in the validator's pool first, and whoever holds it can still have it committed |
 | Answer `RJCT` for an order that settled late | The money has moved, and the bank would refund it |
 | A time of expiry in the order | This is the only whole fix. It needs a new encoding of orders in a new protocol version, for every signer and verifier |

@@ -1,6 +1,7 @@
 //! What a gateway needs to speak ISO 20022.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Result, bail};
@@ -19,7 +20,7 @@ pub struct Messaging {
     terms: Mutex<(Option<AssetTerms>, Instant)>,
     /// The currency that the operator has named.
     given: Option<String>,
-    pub(crate) directory: Directory,
+    pub(crate) directory: Arc<Directory>,
 }
 
 impl Messaging {
@@ -36,7 +37,7 @@ impl Messaging {
             asset,
             terms: Mutex::new((terms, Instant::now())),
             given: given.map(str::to_owned),
-            directory: directory.map(read).transpose()?.unwrap_or_default(),
+            directory: directory.map(read).transpose()?.unwrap_or_default().into(),
         })
     }
 
@@ -56,7 +57,7 @@ impl Messaging {
         self.currency_of(terms.await?)
     }
 
-    /// As [`Self::currency`], for a statement that ends at the verified `height`. It works in a halt.
+    /// As [`Self::currency`], for what has happened up to the verified `height`. It works in a halt.
     pub(crate) async fn currency_since(
         &self,
         light: &Light,

@@ -6,7 +6,6 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use keyturn_chain::Outcome;
 use keyturn_client::{Paid, Stages, Statistics};
-use keyturn_iso20022::Claim;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -48,8 +47,9 @@ impl Metrics {
     pub fn count_payment(&self, paid: Option<&Paid>, wait: Duration) {
         use keyturn_client::Error::*;
         let result = match paid {
-            Some(Paid::Now(it) | Paid::Before(it) | Paid::Conflict(it))
-                if Claim::has(it.outcome) =>
+            // Only a claim pays nothing.
+            Some(Paid::Now(it) | Paid::Before(it))
+                if it.outcome == Outcome::Rejected(keyturn_chain::Reason::ZeroAmount) =>
             {
                 return;
             }

@@ -1,42 +1,30 @@
 //! The order that comes before a transaction with no UETR (journal/claims-of-transactions.md).
 //!
-//! Such a transaction has two weaknesses. A bank may use its `TxId` again. And the bank may pay it by
-//! another route under its own spelling of `AGENT/TXID`, which to the chain is another reference. So
-//! the gateway first takes that reference with a payment of nothing, whose memo marks the transaction.
+//! A bank may pay such a transaction by another route under its own spelling of `AGENT/TXID`, which to
+//! the chain is another reference. So the gateway first takes that reference with a payment of nothing.
 
-use keyturn_chain::{AccountId, Action, Amount, Memo, Outcome, Reason, Reference};
+use keyturn_chain::{AccountId, Action, Amount, Details, Memo, Order, Reference, TransferId};
 
-use crate::elements::CUSTOMERS;
-use crate::scan::Fields;
-use crate::summary::mark;
-
-#[derive(Debug, Clone, PartialEq, Eq)]
+/// The claim of `sender` on `reference`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Claim {
+    pub sender: AccountId,
     pub reference: Reference,
-    /// Such as `pacs.008 #1f0c22ab`.
-    pub memo: Memo,
 }
 
 impl Claim {
-    /// Claims keep their marks for ever, so this rule must never change. A bank may mend a customer's
-    /// name before a resend, so customers count only if nothing else names the payment.
-    pub(crate) fn new(reference: Reference, fields: &Fields) -> Self {
-        let paths: &[_] = match fields.provided("PmtId/EndToEndId") {
-            own @ Some(_) if own != fields.get("PmtId/TxId") => &["PmtId/EndToEndId"],
-            _ => &CUSTOMERS,
-        };
-        let texts = ["PmtId/TxId"].iter().chain(paths).map(|it| fields.get(it).unwrap_or_default());
-        let memo = format!("pacs.008 #{}", mark(&Vec::from_iter(texts).join("\n")));
-        Self { reference, memo: Memo::new(memo.as_bytes()).expect("it is short") }
-    }
-
     /// Unlike a cancellation, it can share a signature with others.
-    pub fn action(sender: AccountId) -> Action {
-        Action::Pay { receiver: sender, amount: Amount(0) }
+    pub fn action(self) -> Action {
+        Action::Pay { receiver: self.sender, amount: Amount(0) }
     }
 
-    /// Whether an order with `outcome` is a claim. No route of the gateway takes a payment of nothing.
-    pub fn has(outcome: Outcome) -> bool {
-        outcome == Outcome::Rejected(Reason::ZeroAmount)
+    pub fn memo() -> Memo {
+        Memo::new(b"pacs.008").expect("it is short")
+    }
+
+    /// Whether the order `id` is this claim, and not some other payment of nothing.
+    pub fn is(self, id: TransferId) -> bool {
+        let bare = Order::new(self.sender, self.reference, id.last_valid(), self.action());
+        Order { details: Details { created: None, memo: Self::memo() }, ..bare }.id() == id
     }
 }

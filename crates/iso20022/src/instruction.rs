@@ -4,23 +4,20 @@ use keyturn_chain::{
     AccountId, Action, Amount, Details, Height, Order, Outcome, Reason, Reference, TransferId,
 };
 
-use crate::Claim;
 use crate::directory::Agent;
 use crate::due::Deadline;
 use crate::report::{Code, Fault, Status};
-use crate::summary::Summary;
+use crate::summary::{Mark, Summary};
 
 /// The order that pays a transaction, or that cancels it. It is lasting in any account, since a resend
 /// need keep no time.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Instruction {
     pub reference: Reference,
-    /// Its order must wait until this has an outcome.
-    pub claim: Option<Claim>,
-    /// The height at which another transaction has claimed its `TxId`.
-    pub(crate) rival_since: Option<Height>,
-    /// The payment that has its claim's reference.
-    pub(crate) met: Option<TransferId>,
+    /// The references of other spellings of its `AGENT/TXID`. A payment under one may be this transaction.
+    pub aliases: Vec<Reference>,
+    /// The alias that a [claim](crate::Claim) must take before its own order is sent.
+    pub claim: Option<Reference>,
     pub action: Action,
     pub details: Details,
     /// Why it is cancelled.
@@ -34,6 +31,7 @@ pub struct Instruction {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct Intent {
     pub summary: Option<Summary>,
+    pub has_uetr: bool,
     pub agent: Agent,
     pub amount: Option<Amount>,
     pub receiver: Option<AccountId>,
@@ -73,38 +71,8 @@ impl Instruction {
     /// Makes it a cancellation, since its deadline has come. One with no deadline stays as it is.
     pub fn expire(&mut self) {
         if let Some(deadline) = self.deadline.take() {
-            self.cancel(deadline.fault);
-        }
-    }
-
-    fn cancel(&mut self, fault: Fault) {
-        (self.action, self.details, self.deadline) = (Action::Cancel, Details::NONE, None);
-        self.fault.get_or_insert(fault);
-    }
-
-    /// Takes in the `first` outcome of its claim's reference. True if that order may have paid it, so
-    /// that its own must not be sent.
-    pub fn heed_claim(&mut self, sender: AccountId, first: Proved) -> bool {
-        let Claim { reference, memo } = self.claim.take().expect("it has a claim");
-        let bare = Order::new(sender, reference, first.id.last_valid(), Claim::action(sender));
-        let own = Order { details: Details { created: None, memo }, ..bare };
-        if Claim::has(first.outcome) && own.id() != first.id {
-            self.rival_since = Some(first.height);
-            self.cancel(Code::Duplicate.because("another transaction has its TxId"));
-        }
-        self.met = (!first.outcome.is_rejected()).then_some(first.id);
-        self.met.is_some()
-    }
-
-    /// Makes it a cancellation if `status` rejects it while its own reference may be free, and says so.
-    /// A gateway of release 0.4.0 knows no other, and would pay a resend.
-    pub fn must_cancel(&mut self, status: &Status) -> bool {
-        match (status, self.met.take()) {
-            (Status::Rejected(fault, Some(first)), Some(met)) if first.id == met => {
-                self.cancel(fault.clone());
-                true
-            }
-            _ => false,
+            (self.action, self.details) = (Action::Cancel, Details::NONE);
+            self.fault = Some(deadline.fault);
         }
     }
 
@@ -114,9 +82,7 @@ impl Instruction {
         let (proved, cause) = match ending {
             Ending::Other(first, order) if first.may_pay() => {
                 let cause = "another payment has its UETR or TxId";
-                // A claim says nothing of a payment that came before it.
-                let is_rivals = self.rival_since.is_some_and(|it| it < first.height);
-                return match !is_rivals && self.intent.is_met_by(&order.expect("it may pay"))? {
+                return match self.intent.is_met_by(&order.expect("it may pay"))? {
                     true => (first.outcome == Outcome::Settled).then_some(Status::Settled(first)),
                     false => Some(Status::Rejected(Code::Duplicate.because(cause), Some(first))),
                 };
@@ -173,10 +139,13 @@ impl Intent {
                 } else {
                     has_receiver.then_some(true)
                 };
-                // Either the UETR is used again, or a resend has changed what it should not.
-                let differs =
-                    paid.mark.zip(own.mark.as_ref()).is_some_and(|(paid, own)| paid != *own);
-                is_met.filter(|&is_met| !(is_met && differs))
+                match paid.mark.as_ref().zip(own.mark.as_ref()).filter(|(paid, own)| paid != own) {
+                    None => is_met,
+                    // A bank may use a TxId again.
+                    Some((Mark::Id(_), Mark::Id(_))) if !self.has_uetr => Some(false),
+                    // It is another payment, or a resend with a mended field.
+                    Some(_) => is_met.filter(|&is_met| !is_met),
+                }
             }
             _ if has_amount => has_receiver.then_some(true),
             _ => Some(false),

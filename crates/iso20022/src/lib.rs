@@ -2,7 +2,7 @@
 //!
 //! 1. [`Message::parse`] reads a pacs.008.
 //! 2. [`Scheme::plan`] gives each of its transactions an [`Instruction`], which pays or cancels it.
-//! 3. The caller sends those, each after its [`Claim`], and [`Instruction::status`] judges what the chain has proved.
+//! 3. The caller sends those, after any [`Claim`]s, and [`Instruction::status`] judges what the chain has proved.
 //! 4. [`Message::report`] writes the pacs.002.
 //!
 //! A [`Statement`] writes a camt.053.
@@ -26,7 +26,7 @@ pub use directory::Directory;
 pub use instruction::{Ending, Instruction, Proved};
 pub use message::Message;
 pub use money::Currency;
-pub use plan::{Scheme, reference_of_text};
+pub use plan::{Scheme, names_head_office, reference_of_text};
 pub use report::{Fault, Status};
 pub use scan::{MAX_BYTES, MAX_DEPTH, MAX_TRANSACTIONS};
 pub use statement::Statement;

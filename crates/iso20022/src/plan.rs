@@ -11,13 +11,13 @@ use keyturn_chain::{Action, Amount, Details, Reference};
 use keyturn_crypto::{Hash, ProtocolVersion};
 use uuid::Uuid;
 
-use crate::directory::{Agent, normal};
+use crate::directory::{Agent, is_bic, normal};
 use crate::instruction::Intent;
 use crate::money::Decimal;
 use crate::report::{Code, Fault};
 use crate::scan::Fields;
 use crate::summary::Summary;
-use crate::{Claim, Currency, Directory, Error, Instruction, Message, due};
+use crate::{Currency, Directory, Error, Instruction, Message, due};
 
 /// How one account takes messages.
 #[derive(Debug, Clone)]
@@ -55,11 +55,13 @@ impl Scheme<'_> {
                 Ok(Action::Pay { receiver: receiver.clone()?, amount })
             });
             let memo = summary.as_ref().filter(|_| payment.is_ok()).map(Summary::memo);
+            let aliases = aliases(fields, reference);
             Instruction {
                 reference,
-                claim: claim(fields, reference),
-                rival_since: None,
-                met: None,
+                claim: spelling(fields)
+                    .map(|(agent, id)| hashed(agent, id))
+                    .filter(|it| aliases.contains(it)),
+                aliases,
                 fault: payment.clone().err(),
                 deadline: due.ok().flatten().filter(|_| payment.is_ok()),
                 action: payment.unwrap_or(Action::Cancel),
@@ -67,6 +69,7 @@ impl Scheme<'_> {
                 intent: Intent {
                     namesakes: self.directory.namesakes(&agent),
                     summary,
+                    has_uetr: fields.get("PmtId/UETR").is_some(),
                     agent,
                     amount: amount.ok(),
                     receiver: receiver.ok(),
@@ -104,28 +107,34 @@ fn reference(fields: &Fields) -> Result<Reference, &'static str> {
     }
 }
 
-/// With no other spelling, it has a reference that nothing else uses.
-fn claim(fields: &Fields, own: Reference) -> Option<Claim> {
-    fields.get("PmtId/UETR").is_none().then(|| {
-        let spelled = as_spelled(fields).filter(|it| *it != own);
-        Claim::new(spelled.unwrap_or_else(|| hashed("pacs.008 claim", &own.to_string())), fields)
-    })
+/// The references of the message's own spelling of `AGENT/TXID`, and of those in one letter case.
+fn aliases(fields: &Fields, own: Reference) -> Vec<Reference> {
+    let Some((agent, id)) = spelling(fields) else { return Vec::new() };
+    let (short, long) = (agent.to_ascii_uppercase(), normal(agent));
+    let agents = [agent, &short, &short.to_ascii_lowercase(), &long.to_ascii_lowercase()];
+    agents.iter().map(|agent| hashed(agent, id)).filter(|it| *it != own).unique().collect()
 }
 
-/// The reference with the debtor agent's id as the message spells it.
-fn as_spelled(fields: &Fields) -> Option<Reference> {
+/// The debtor agent's id as the message spells it, and `TxId`, if those name the transaction. A head
+/// office's BIC is given in eight letters, since a resend may have either form.
+fn spelling(fields: &Fields) -> Option<(&str, &str)> {
     let agent = ["BICFI", "BIC", "ClrSysMmbId/MmbId"]
         .iter()
         .find_map(|id| fields.get(&format!("DbtrAgt/FinInstnId/{id}")))?;
-    // An earlier send may have had the short form of a BIC, and have met a payment under that.
-    let agent = agent.strip_suffix("XXX").filter(|it| it.len() == 8).unwrap_or(agent);
+    let agent = agent.get(..8).filter(|short| normal(short) == normal(agent)).unwrap_or(agent);
     let id = fields.get("PmtId/TxId")?;
-    (reference(fields) == Ok(hashed(&normal(agent), id))).then(|| hashed(agent, id))
+    (reference(fields) == Ok(hashed(&normal(agent), id))).then_some((agent, id))
 }
 
 /// The reference of the transaction that `text` names as `AGENT/TXID`, however it spells the agent.
 pub fn reference_of_text(text: &str) -> Option<Reference> {
     text.split_once('/').map(|(agent, id)| hashed(&normal(agent), id))
+}
+
+/// Whether [`reference_of_text`] has a head office's BIC, which no other name is likely to look like.
+pub fn names_head_office(text: &str) -> bool {
+    let agent = text.split_once('/').map(|(agent, _)| normal(agent));
+    agent.is_some_and(|it| is_bic(&it) && &it[8..] == "XXX")
 }
 
 fn hashed(agent: &str, id: &str) -> Reference {

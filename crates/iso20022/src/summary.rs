@@ -6,6 +6,7 @@ use keyturn_chain::Memo;
 use keyturn_crypto::Hash;
 
 use crate::directory::Agent;
+use crate::elements::CUSTOMERS;
 use crate::money::Decimal;
 use crate::scan::Fields;
 
@@ -17,18 +18,47 @@ pub(crate) struct Summary {
     pub currency: String,
     pub sum: Decimal,
     pub agent: String,
-    /// A hash of `EndToEndId`, which shows a UETR that is used again.
-    pub mark: Option<String>,
+    pub mark: Option<Mark>,
+}
+
+/// A short hash that shows a UETR or `TxId` which is used again. Payments keep their marks for ever, so
+/// what it covers must never change.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) enum Mark {
+    /// Of `EndToEndId`. It is written after `#`.
+    Id(String),
+    /// Of the customers' names and accounts, if only `TxId` names the payment. It is written after `~`.
+    Customers(String),
+}
+
+impl Mark {
+    fn of(fields: &Fields) -> Option<Self> {
+        let hash = |text: &str| Hash::raw(text.as_bytes()).to_string()[..MARK_DIGITS].to_owned();
+        let (id, has_uetr) =
+            (fields.provided("PmtId/EndToEndId"), fields.get("PmtId/UETR").is_some());
+        if has_uetr || id.is_some_and(|id| Some(id) != fields.get("PmtId/TxId")) {
+            return id.map(hash).map(Self::Id);
+        }
+        let customers = CUSTOMERS.map(|path| fields.get(path).unwrap_or_default());
+        Some(Self::Customers(hash(&customers.join("\n"))))
+    }
+
+    fn read(word: &str) -> Option<Self> {
+        match word.split_at_checked(1)? {
+            ("#", hash) => Some(Self::Id(hash.to_owned())),
+            ("~", hash) => Some(Self::Customers(hash.to_owned())),
+            _ => None,
+        }
+    }
 }
 
 impl Summary {
     pub fn of(fields: &Fields, agent: &Agent, may_mark: bool) -> Option<Self> {
-        let is_marked = may_mark && fields.get("PmtId/UETR").is_some();
         Some(Self {
             currency: fields.currency.clone(),
             sum: Decimal::parse(fields.get("IntrBkSttlmAmt")?)?,
             agent: agent.ids().next()?.to_owned(),
-            mark: fields.provided("PmtId/EndToEndId").filter(|_| is_marked).map(mark),
+            mark: Mark::of(fields).filter(|_| may_mark),
         })
     }
 
@@ -40,7 +70,7 @@ impl Summary {
             currency: words.next().filter(is_code)?.to_owned(),
             sum: Decimal::parse(words.next()?)?,
             agent: words.next()?.to_ascii_uppercase(),
-            mark: words.next().map(|it| it.trim_start_matches('#').to_owned()),
+            mark: words.next().and_then(Mark::read),
         };
         (read.memo() == *memo).then_some(read)
     }
@@ -54,15 +84,15 @@ impl Summary {
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} {} {}", self.currency, self.sum, self.agent)?;
-        self.mark.iter().try_for_each(|mark| write!(f, " #{mark}"))
+        match &self.mark {
+            Some(Mark::Id(hash)) => write!(f, " #{hash}"),
+            Some(Mark::Customers(hash)) => write!(f, " ~{hash}"),
+            None => Ok(()),
+        }
     }
 }
 
 /// Whether a pacs.008 has made the payment that has `memo`.
 pub fn is_of_transaction(memo: &Memo) -> bool {
     Summary::read(memo).is_some()
-}
-
-pub(crate) fn mark(text: &str) -> String {
-    Hash::raw(text.as_bytes()).to_string()[..MARK_DIGITS].to_owned()
 }

@@ -1,15 +1,34 @@
 //! Payments that must settle by some time. An order names only its last height, so in a halt it
 //! outlives that time (journal/bugs/transaction-settles-after-its-reject-time.md).
 
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use keyturn_chain::Height;
+use tokio::time::{Instant, timeout_at};
 
-use super::Paid;
 use super::tally::Tally;
+use super::{Ending, Paid};
 use crate::Error;
 
+/// Gives `attempt` up at `deadline`, so that no node gets an order after that, however late blocks are.
+pub(super) async fn until(
+    deadline: Option<Instant>,
+    attempt: impl Future<Output = Ending>,
+) -> Ending {
+    match deadline {
+        Some(deadline) => timeout_at(deadline, attempt).await.unwrap_or(Ending::Outdated),
+        None => attempt.await,
+    }
+}
+
 impl Tally<'_> {
+    /// The first deadline of the payments at `places`. It binds all that share a signature.
+    pub fn first_deadline(&self, places: &[usize]) -> Option<Instant> {
+        let first = places.iter().filter_map(|&place| *self.deadlines.get(place)?).min()?;
+        let left = Duration::from_millis(first).saturating_sub(UNIX_EPOCH.elapsed().ok()?);
+        Instant::now().checked_add(left)
+    }
+
     /// Ends the payments at `places` for which no block can come in time, and takes them out. Gives the
     /// last height that can be in time for all others.
     pub fn refuse_late(

@@ -265,10 +265,13 @@ impl Client {
                     pending
                         .extend(self.submit_bulk(transfer, None).into_iter().map(|it| (it, bytes)));
                 }
+                let deadline = tally.first_deadline(&places);
                 for (place, (pending, bytes)) in places.into_iter().zip(pending) {
                     tally.note_sending(place, last_valid);
                     let valid = last_valid.back(window)..=last_valid;
-                    attempts.push(async move { (place, bytes, conclude(pending, valid).await) });
+                    attempts.push(async move {
+                        (place, bytes, deadline::until(deadline, conclude(pending, valid)).await)
+                    });
                 }
             }
             let Some((place, bytes, ending)) = attempts.next().await else { break };

@@ -87,10 +87,7 @@ impl App {
                 Paid::Before(record) => ended.push((record, request, true)),
                 Paid::Refused(error) => refused.push((error, request)),
                 Paid::Conflict(it) => {
-                    return Err(conflict(
-                        &self.up_to_date(it).await?,
-                        request.reference.0.reference(),
-                    ));
+                    return Err(self.taken(it, request.reference.0.reference()).await);
                 }
             }
         }

@@ -32,8 +32,12 @@ const QUICK_WAVE: Duration = Duration::from_secs(2);
 /// Lets a payment's own time limit come first, which counts it as in doubt.
 const GRACE: Duration = Duration::from_secs(1);
 
+/// The first outcome under a transaction's own reference, or a payment under one of its aliases.
+type Known = (Reference, Record);
+/// A message's transactions, and the outcome of each.
+type Ended = (Vec<Instruction>, Vec<Known>);
 /// A transaction, and the place for its outcome.
-type Open<'a> = (&'a mut Instruction, &'a mut Option<Record>);
+type Open<'a> = (&'a mut Instruction, &'a mut Option<Known>);
 
 /// Pays each transaction of a pacs.008 once, and answers with a pacs.002 once all have their outcome.
 #[utoipa::path(post, path = paths::ISO_20022, tag = "payments", request_body(content = String, content_type = XML), responses(
@@ -47,14 +51,13 @@ pub async fn transfer(State(app): State<Arc<App>>, body: Payload<MAX_BYTES>) -> 
     if !app.light().has_log_now().await? {
         return Err(Refusal::new(501, "not_configured", "ISO 20022 needs protocol version 5"));
     }
-    let (reader, currency) = (app.clone(), app.gateway.messaging.currency(app.light()).await?);
-    let (mut plan, message) =
-        off_thread(move || Ok((reader.plan(&message, &currency)?, message))).await?;
-    let known = app.known_outcomes(&message, &mut plan).await?;
-    let records = timeout(COMMIT_TIMEOUT + GRACE, app.outcomes(&mut plan, known)).await;
-    let records = records.map_err(|_| Refusal::undecided())??;
-    let statuses = stream::iter(plan.into_iter().zip(records))
-        .map(|(instruction, record)| app.final_status(instruction, record))
+    let message = Arc::new(message);
+    let (plan, outcomes) = match app.gateway.messaging.currency(app.light()).await {
+        Ok(currency) => app.settle(&message, currency).await?,
+        Err(refusal) => app.past_outcomes(&message).await.ok().flatten().ok_or(refusal)?,
+    };
+    let statuses = stream::iter(plan.into_iter().zip(outcomes))
+        .map(|(instruction, first)| app.status(instruction, first))
         .buffered(RECEIPTS_AT_ONCE);
     let statuses: Vec<_> = statuses.try_collect().await?;
     off_thread(move || Ok(typed(XML, message.report(&statuses, rand::random(), now_ms())))).await
@@ -67,9 +70,10 @@ pub async fn off_thread<T: Send + 'static>(
     tokio::task::spawn_blocking(work).await.map_err(|error| Refusal::new(500, "internal", error))?
 }
 
-/// Those that it may still send an order under.
-fn references(instruction: &Instruction) -> impl Iterator<Item = Reference> + use<> {
-    instruction.claim.as_ref().map(|it| it.reference).into_iter().chain([instruction.reference])
+/// A rejected order under an alias has moved nothing, and so says nothing of the transaction.
+fn outcome_for(instruction: &Instruction, reference: Reference, first: Record) -> Option<Known> {
+    (reference == instruction.reference || !first.outcome.is_rejected())
+        .then_some((reference, first))
 }
 
 fn proved(Record { id, height, outcome }: Record) -> Proved {
@@ -89,36 +93,59 @@ impl App {
         .await
     }
 
-    fn plan(&self, message: &Message, currency: &Currency) -> Answer<Vec<Instruction>> {
-        let directory = &self.gateway.messaging.directory;
-        let scheme = Scheme {
-            currency,
-            directory,
-            now: ZonedDateTime::now(),
-            version: self.light().version(),
-        };
-        let plan = scheme.plan(message).map_err(Refusal::malformed)?;
-        // The teller would refuse such a transaction only after it has taken the others.
-        for (instruction, number) in plan.iter().zip(1..) {
-            ReferenceText::ordinary(&instruction.reference.to_string()).map_err(|cause| {
-                Refusal::malformed(format_args!("transaction {number}: {cause}"))
-            })?;
-        }
-        Ok(plan)
+    async fn plan(&self, message: &Arc<Message>, currency: Currency) -> Answer<Vec<Instruction>> {
+        let (directory, version) =
+            (self.gateway.messaging.directory.clone(), self.light().version());
+        let message = message.clone();
+        off_thread(move || {
+            let now = ZonedDateTime::now();
+            let scheme = Scheme { currency: &currency, directory: &directory, now, version };
+            let plan = scheme.plan(&message).map_err(Refusal::malformed)?;
+            // The teller would refuse such a transaction only after it has taken the others.
+            for (instruction, number) in plan.iter().zip(1..) {
+                ReferenceText::ordinary(&instruction.reference.to_string()).map_err(|cause| {
+                    Refusal::malformed(format_args!("transaction {number}: {cause}"))
+                })?;
+            }
+            Ok(plan)
+        })
+        .await
+    }
+
+    /// Gives each transaction an outcome, unless it has one.
+    async fn settle(&self, message: &Arc<Message>, currency: Currency) -> Answer<Ended> {
+        let mut plan = self.plan(message, currency).await?;
+        let known = self.known_outcomes(message, &plan).await?;
+        let outcomes = timeout(COMMIT_TIMEOUT + GRACE, self.outcomes(&mut plan, known)).await;
+        Ok((plan, outcomes.map_err(|_| Refusal::undecided())??))
+    }
+
+    /// `None` unless the log has an outcome for each transaction. It sends nothing, and so needs only the
+    /// currency as it was at those outcomes, which a halted chain still proves.
+    async fn past_outcomes(&self, message: &Arc<Message>) -> Answer<Option<Ended>> {
+        let (light, account) = (self.light(), self.teller().account());
+        let currency_since = |height| self.gateway.messaging.currency_since(light, account, height);
+        let currency = currency_since(light.height()).await?;
+        let plan = self.plan(message, currency.clone()).await?;
+        let mut known = vec![None; plan.len()];
+        self.ask_log(&plan, &mut known, |_| true).await?;
+        let Some(known) = Option::<Vec<_>>::from_iter(known) else { return Ok(None) };
+        let last = known.iter().map(|it| it.1.height).max().unwrap_or_default();
+        Ok((currency_since(last).await? == currency).then_some((plan, known)))
     }
 
     /// The outcome of each transaction for which no order may be sent.
     async fn known_outcomes(
         &self,
         message: &Message,
-        plan: &mut [Instruction],
-    ) -> Answer<Vec<Option<Record>>> {
+        plan: &[Instruction],
+    ) -> Answer<Vec<Option<Known>>> {
         let objection = message.objection();
         // A resend need not sign the cancellations again that have had their outcome.
         let cancels_many =
             plan.iter().filter(|it| it.action == Action::Cancel).count() > FIRST_WAVE;
         let (mut known, asks_all) = (vec![None; plan.len()], objection.is_some() || cancels_many);
-        self.ask_log(plan, &mut known, |it| asks_all || it.claim.is_some()).await?;
+        self.ask_log(plan, &mut known, |it| asks_all || !it.aliases.is_empty()).await?;
         if let Some(cause) = objection.filter(|_| known.contains(&None)) {
             return Err(Refusal::malformed(cause));
         }
@@ -133,22 +160,23 @@ impl App {
     /// Notes the outcomes that the log has of the open instructions that are `asked`.
     async fn ask_log(
         &self,
-        plan: &mut [Instruction],
-        known: &mut [Option<Record>],
+        plan: &[Instruction],
+        known: &mut [Option<Known>],
         asked: impl Fn(&Instruction) -> bool,
     ) -> Answer<()> {
-        let open = Vec::from_iter(
-            plan.iter_mut().zip(known).filter(|(it, known)| known.is_none() && asked(it)),
-        );
-        let logged = self.logged(open.iter().flat_map(|(it, _)| references(it)).collect()).await?;
-        for (instruction, known) in open {
-            let claimed = instruction.claim.as_ref().and_then(|it| logged.get(&it.reference));
-            let met = claimed.and_then(|&first| self.heed(instruction, first));
-            // Another transaction may have cancelled the reference after `met` had paid this one.
-            let is_void = |own: &Record| {
-                own.outcome.is_rejected() && met.is_some_and(|it| it.height < own.height)
-            };
-            *known = logged.get(&instruction.reference).copied().filter(|it| !is_void(it)).or(met);
+        // Aliases come last, since they are mostly absent, and a halted node denies nothing.
+        let steps: [fn(&Instruction) -> &[Reference]; 2] =
+            [|it| std::slice::from_ref(&it.reference), |it| &it.aliases];
+        for sought in steps {
+            let open =
+                plan.iter().zip(&mut *known).filter(|(it, known)| known.is_none() && asked(it));
+            let open = Vec::from_iter(open);
+            let logged =
+                self.logged(open.iter().flat_map(|it| sought(it.0)).copied().collect()).await?;
+            for (instruction, known) in open {
+                *known = (sought(instruction).iter())
+                    .find_map(|it| outcome_for(instruction, *it, *logged.get(it)?));
+            }
         }
         Ok(())
     }
@@ -157,10 +185,10 @@ impl App {
     async fn require_none_dated(
         &self,
         plan: &[Instruction],
-        known: &[Option<Record>],
+        known: &[Option<Known>],
     ) -> Answer<()> {
         for (instruction, _) in plan.iter().zip(known).filter(|(_, known)| known.is_none()) {
-            for reference in references(instruction) {
+            for &reference in instruction.aliases.iter().chain([&instruction.reference]) {
                 self.require_no_other_time(reference, None).await?;
             }
         }
@@ -191,8 +219,8 @@ impl App {
     async fn outcomes(
         &self,
         plan: &mut [Instruction],
-        mut known: Vec<Option<Record>>,
-    ) -> Answer<Vec<Record>> {
+        mut known: Vec<Option<Known>>,
+    ) -> Answer<Vec<Known>> {
         while known.contains(&None) {
             let open = plan.iter_mut().zip(&mut known).filter(|(_, known)| known.is_none());
             let (mut cancelled, mut paid): (Vec<_>, Vec<_>) =
@@ -224,28 +252,24 @@ impl App {
         let sends = Vec::from_iter(open.iter().map(|(instruction, _)| self.send(instruction)));
         for (end, (instruction, known)) in join_all(sends).await.into_iter().zip(open) {
             match end? {
-                Some(first) => **known = self.heed(instruction, first),
+                Some(first) => {
+                    let reference = instruction.claim.take().unwrap_or(instruction.reference);
+                    **known = outcome_for(instruction, reference, first);
+                }
                 None => instruction.expire(),
             }
         }
         Ok(())
     }
 
-    /// The transaction's outcome, if that is the `first` one under the reference of its next order.
-    fn heed(&self, instruction: &mut Instruction, first: Record) -> Option<Record> {
-        let account = self.teller().account();
-        (instruction.claim.is_none() || instruction.heed_claim(account, proved(first)))
-            .then_some(first)
-    }
-
     /// Gives the first outcome under the next order's reference, or `None` if its deadline has come.
     async fn send(&self, instruction: &Instruction) -> Answer<Option<Record>> {
         let Instruction { reference, action, details, claim, .. } = instruction;
         let (deadline, reference, action, memo) = match claim {
-            Some(it) => (None, it.reference, Claim::action(self.teller().account()), &it.memo),
-            None => (instruction.deadline(), *reference, action.clone(), &details.memo),
+            Some(alias) => (None, *alias, self.claim(*alias).action(), Claim::memo()),
+            None => (instruction.deadline(), *reference, action.clone(), details.memo.clone()),
         };
-        let paying = self.teller().pay_lasting_by(deadline, reference, action, memo.clone());
+        let paying = self.teller().pay_lasting_by(deadline, reference, action, memo);
         match self.pay(paying).await? {
             Paid::Now(record) | Paid::Before(record) | Paid::Conflict(record) => Ok(Some(record)),
             Paid::Refused(Error::Late) => Ok(None),
@@ -255,18 +279,17 @@ impl App {
         }
     }
 
-    async fn final_status(&self, mut instruction: Instruction, first: Record) -> Answer<Status> {
-        let status = self.status(&instruction, first).await?;
-        if !instruction.must_cancel(&status) {
-            return Ok(status);
-        }
-        let own = self.send(&instruction).await?.ok_or_else(Refusal::undecided)?;
-        // The bank is told of the payment that is in the way, and not of the cancellation.
-        if own.outcome.is_rejected() { Ok(status) } else { self.status(&instruction, own).await }
-    }
-
-    async fn status(&self, instruction: &Instruction, first: Record) -> Answer<Status> {
+    async fn status(&self, instruction: Instruction, (reference, first): Known) -> Answer<Status> {
         let present = self.up_to_date(first).await?;
+        let doubt = |cause: &str| {
+            let advice = "Look it up, and send the other transactions again without that one";
+            let message = format!("the order {} {cause}. {advice}", first.id);
+            conflict(&present, reference).with(|body| body.error.message = message)
+        };
+        // No status would be final while the transaction's own reference is free.
+        if reference != instruction.reference {
+            return Err(doubt("has another spelling of a transaction's AGENT/TXID, and may be it"));
+        }
         let proved = proved(present);
         let ending = match instruction.ending(self.teller().account(), proved) {
             Some(ending) => ending,
@@ -276,13 +299,7 @@ impl App {
             }
         };
         instruction.status(ending).ok_or_else(|| {
-            conflict(&present, instruction.reference).with(|body| {
-                body.error.message = format!(
-                    "the order {} has a transaction's reference and amount, but is still held, or may \
-                     be another payment. Look it up, and send the other transactions again without it",
-                    first.id
-                );
-            })
+            doubt("has a transaction's reference and amount, but is still held, or may be another payment")
         })
     }
 }

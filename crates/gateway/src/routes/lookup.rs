@@ -7,7 +7,7 @@ use axum::extract::State;
 use keyturn_api::BINARY;
 use keyturn_chain::{Height, Subject};
 use keyturn_client::{Record, Search};
-use keyturn_iso20022::{Claim, reference_of_text};
+use keyturn_iso20022::reference_of_text;
 use keyturn_payments::{Found, find};
 use keyturn_serve::extract::{Path, Query, typed};
 use serde::Deserialize;
@@ -75,7 +75,9 @@ async fn outcome(app: &App, Name(text): &Name, which: Which) -> Answer<(Record, 
     let (light, account) = (app.light(), app.teller().account());
     let mut found = find(light, account, (text, created), &search).await?;
     let transaction = match &found {
-        Found::Outcome(record, _) if Claim::has(record.outcome) => reference_of_text(text.as_str()),
+        Found::Outcome(record, _) if app.claim(text.reference()).is(record.id) => {
+            reference_of_text(text.as_str())
+        }
         Found::Unpaid { .. } if created.is_none() => {
             app.transactions_named([text].into_iter()).await?[0].map(|it| it.1)
         }

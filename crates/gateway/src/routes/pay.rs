@@ -8,13 +8,11 @@ use axum::extract::State;
 use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_chain::{Action, Floor, Reference};
 use keyturn_client::{Error, Light, Paid, Payment, Record};
-use keyturn_iso20022::Claim;
 use keyturn_payments::period::now_ms;
 use keyturn_payments::{Found, find};
 use keyturn_serve::extract::Payload;
 use tokio::time::timeout;
 
-use super::spelling::claimed;
 use crate::refusal::{Answer, Refusal};
 use crate::wire::{ErrorBody, MAX_PAYMENT_BYTES, PaymentAnswer, PaymentRequest, Time};
 use crate::{App, in_time, paths};
@@ -49,10 +47,6 @@ fn latest_created(light: &Light) -> u64 {
 
 /// The answer to a request whose reference the order `other` has.
 pub(super) fn conflict(other: &Record, reference: Reference) -> Refusal {
-    // A claim is rejected, though its transaction may be paid.
-    if Claim::has(other.outcome) {
-        return claimed();
-    }
     let cause = format!("the order {} has this reference, and differs from this one", other.id);
     let first = Some(PaymentAnswer::of(other, reference));
     Refusal::new(409, "conflict", cause).with(|body| body.first = first)
@@ -81,7 +75,7 @@ impl App {
                 Ok(Box::pin(find(self.light(), account, name, search)).await?)
             };
             if name.1.is_none() || !matches!(self.queued_read(own).await?, Found::Outcome(..)) {
-                return Err(conflict(&Box::pin(self.up_to_date(first)).await?, reference));
+                return Err(Box::pin(self.taken(first, reference)).await);
             }
         }
         Ok(())
@@ -124,9 +118,7 @@ impl App {
             }
             Paid::Now(record) => (record, false),
             Paid::Before(record) => (self.up_to_date(record).await?, true),
-            Paid::Conflict(other) => {
-                return Err(conflict(&self.up_to_date(other).await?, payment.reference));
-            }
+            Paid::Conflict(other) => return Err(self.taken(other, payment.reference).await),
             Paid::Refused(error) => return Err(self.refusal(error)),
         };
         Ok(Json(self.describe(payment, &record, earlier).await))

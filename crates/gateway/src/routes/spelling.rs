@@ -5,19 +5,33 @@ use std::collections::HashMap;
 
 use keyturn_chain::{Outcome, Reference};
 use keyturn_client::{Record, ReferenceText};
-use keyturn_iso20022::{Claim, is_of_transaction, reference_of_text};
+use keyturn_iso20022::{Claim, is_of_transaction, names_head_office, reference_of_text};
 
+use super::pay::conflict;
 use crate::App;
 use crate::refusal::{Answer, Refusal};
 
 /// The answer to an order whose reference a transaction has claimed.
-pub(super) fn claimed() -> Refusal {
+fn claimed() -> Refusal {
     let cause = "a pacs.008 transaction has taken this reference, and may be under way. Send the same \
                  again. If this answer stays, send that message again";
     Refusal::new(503, "undecided", cause)
 }
 
 impl App {
+    pub(super) fn claim(&self, reference: Reference) -> Claim {
+        Claim { sender: self.teller().account(), reference }
+    }
+
+    /// The answer to a request whose `reference` has had the outcome `first`.
+    pub(super) async fn taken(&self, first: Record, reference: Reference) -> Refusal {
+        // A claim is rejected, though its transaction may be paid.
+        if self.claim(reference).is(first.id) {
+            return claimed();
+        }
+        self.up_to_date(first).await.map_or_else(|error| error, |it| conflict(&it, reference))
+    }
+
     /// For each text, the outcome and the reference of the transaction that it names, unless the text has
     /// an outcome of its own.
     pub(super) async fn transactions_named(
@@ -26,9 +40,9 @@ impl App {
     ) -> Answer<Vec<Option<(Record, Reference)>>> {
         let pairs = Vec::from_iter(texts.map(|text| {
             let other = reference_of_text(text.as_str())?;
-            Some([text.reference(), other]).filter(|[own, other]| own != other)
+            (text.reference() != other).then_some((text, [text.reference(), other]))
         }));
-        let logged = self.logged(pairs.iter().flatten().flatten().copied().collect()).await?;
+        let logged = self.logged(pairs.iter().flatten().flat_map(|it| it.1).collect()).await?;
         let mut named = Vec::new();
         for pair in pairs {
             named.push(match pair {
@@ -42,16 +56,25 @@ impl App {
     async fn transaction_in(
         &self,
         logged: &HashMap<Reference, Record>,
-        [own, other]: [Reference; 2],
+        (text, [own, other]): (&ReferenceText, [Reference; 2]),
     ) -> Answer<Option<(Record, Reference)>> {
         let first = match (logged.get(&own), logged.get(&other)) {
-            (Some(own), first) if Claim::has(own.outcome) => Some(first.ok_or_else(claimed)?),
+            (Some(taken), first) if self.claim(own).is(taken.id) => {
+                Some(first.ok_or_else(claimed)?)
+            }
             // Release 0.4.0 made no claim, and a message may have had a third spelling.
+            (None, Some(paid)) if names_head_office(text.as_str()) => {
+                Some(paid).filter(|it| !it.outcome.is_rejected())
+            }
+            // Only the memo tells a transaction from a payment such as `INV/7`.
             (None, Some(paid)) if paid.outcome == Outcome::Settled => {
-                let receipt = self
-                    .queued_read(async { Ok(Box::pin(self.light().receipt_of(paid)).await?) })
-                    .await?;
-                is_of_transaction(&receipt.transfer.order.details.memo).then_some(paid)
+                let read = async {
+                    match Box::pin(self.light().receipt_of(paid)).await {
+                        Err(error) if error.is_pruned() => Ok(false),
+                        receipt => Ok(is_of_transaction(&receipt?.transfer.order.details.memo)),
+                    }
+                };
+                self.queued_read(read).await?.then_some(paid)
             }
             _ => None,
         };

@@ -33,7 +33,8 @@ fn is_listed_as_harmless(path: &[&str]) -> bool {
 
 #[test]
 fn a_change_to_any_field_counts_unless_the_manual_calls_that_field_harmless() {
-    let bank = Bank::new("USD", &["021000021"]);
+    let bank =
+        Bank { version: keyturn_crypto::ProtocolVersion::V6, ..Bank::new("USD", &["021000021"]) };
     let without = |text: &str, name: &str| {
         let (start, end) = (format!("<{name}>"), format!("</{name}>"));
         let (start, end) = (text.rfind(&start).unwrap(), text.rfind(&end).unwrap() + end.len());
@@ -51,7 +52,7 @@ fn a_change_to_any_field_counts_unless_the_manual_calls_that_field_harmless() {
     for form in &forms {
         let order = |text: &str| {
             bank.plan(text).ok().map(|it| {
-                (it[0].reference, it[0].action.clone(), it[0].details.clone(), it[0].claim.clone())
+                (it[0].reference, it[0].action.clone(), it[0].details.clone(), it[0].claim)
             })
         };
         assert_ne!(bank.only(form).action, Action::Cancel);

@@ -1,6 +1,6 @@
 use keyturn_chain::{Action, Details, Height, Memo, Order, Outcome, Reason};
 use keyturn_crypto::{Hash, ProtocolVersion};
-use keyturn_iso20022::{Claim, Ending, Instruction, Proved};
+use keyturn_iso20022::{Ending, Instruction, Proved};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -191,40 +191,42 @@ fn no_directory_or_fault_gives_one_transaction_both_statuses() {
     }
 }
 
-/// The answer to `text` once `first` has settled at height 5, and `claimer` has made its claim at `height`.
-fn after_claim(first: &str, (claimer, height): (&str, u64), text: &str) -> &'static str {
-    let (bank, sender) = (&Bank::usual(), account(0));
-    let Claim { reference, memo } = bank.only(claimer).claim.unwrap();
-    let bare = Order::new(sender, reference, Height(9), Claim::action(sender));
-    let id = Order { details: Details { created: None, memo }, ..bare }.id();
-    let (mut own, outcome) = (bank.only(text), Outcome::Rejected(Reason::ZeroAmount));
-    assert!(!own.heed_claim(sender, Proved { id, height: Height(height), outcome }));
-    let paid = Proved { id: order(bank, first).id(), height: Height(5), outcome: Outcome::Settled };
-    code(&own.status(own.ending(sender, paid).unwrap()).unwrap())
-}
-
 #[test]
-fn another_payment_under_an_old_txid_is_a_duplicate_and_a_resend_is_not() {
-    let named = edited(UETR, "");
-    let mark = &Hash::raw(b"TX-1\nINV-1").to_string()[..8];
-    let claim = Bank::usual().only(&named).claim.unwrap();
-    assert_eq!(claim.memo.as_bytes(), format!("pacs.008 #{mark}").as_bytes());
-    let after = |first: &str, text: &str| after_claim(first, (first, 4), text);
+fn another_payment_under_an_old_txid_is_never_settled_and_a_resend_is_never_rejected() {
+    let (bank, named) = (&Bank { version: ProtocolVersion::V6, ..Bank::usual() }, edited(UETR, ""));
+    let mark = &Hash::raw(b"INV-1").to_string()[..8];
+    let memo = format!("EUR 12.5 BBBBFRPPXXX #{mark}");
+    assert_eq!(bank.only(&named).details.memo.as_bytes(), memo.as_bytes());
+    let after = |first: &str, text: &str| after(&order(bank, first), bank, text);
     assert_eq!(after(&named, &named.replace("INV-1", "INV-2")), "AM05");
     assert_eq!(after(&named, &named.replace("Ann", "Anne").replace("2025", "2026")), "ACSC");
 
     let unnamed = named.replace("INV-1", "NOTPROVIDED");
-    assert_eq!(after(&unnamed, &unnamed.replace("Ann Lee", "Cy Fox")), "AM05");
     assert_eq!(after(&unnamed, &unnamed.replace("Ann Lee", "ANN  LEE")), "ACSC");
+    assert_eq!(after(&unnamed, &unnamed.replace("Ann Lee", "Anne Lee")), "none");
+    assert_eq!([after(&unnamed, &named), after(&named, &unnamed)], ["none"; 2]);
 
     let greek = named.replace("INV-1", "TX-1").replace("Ann Lee", "Άννα");
-    assert_eq!(after(&greek, &greek.replace("Άννα", "Ζωή")), "AM05");
+    assert_eq!(after(&greek, &greek.replace("Άννα", "Ζωή")), "none");
 }
 
 #[test]
-fn a_later_claim_of_another_transaction_does_not_reject_a_paid_one() {
-    let paid = edited(UETR, "");
-    assert_eq!(after_claim(&paid, (&paid.replace("INV-1", "INV-2"), 5), &paid), "ACSC");
+fn a_transaction_claims_the_spelling_of_its_message_unless_that_is_its_own() {
+    let hashed = |agent: &str| Hash::raw(format!("{agent}/TX-1").as_bytes()).0[..16].to_vec();
+    for (agent, claim, aliases) in [
+        ("AAAADEFF", Some("AAAADEFF"), "AAAADEFF aaaadeff aaaadeffxxx"),
+        ("AAAADEFFXXX", Some("AAAADEFF"), "AAAADEFF aaaadeff aaaadeffxxx"),
+        ("AaaaDeffXxx", Some("AaaaDeff"), "AaaaDeff AAAADEFF aaaadeff aaaadeffxxx"),
+        ("AAAADEFF123", None, "aaaadeff123"),
+        ("021000021", None, ""),
+    ] {
+        let own = Bank::usual().only(&edited(UETR, "").replace("AAAADEFF", agent));
+        assert_eq!(own.claim.map(|it| it.0.to_vec()), claim.map(hashed), "{agent}");
+        assert!(
+            own.aliases.iter().map(|it| it.0.to_vec()).eq(aliases.split_whitespace().map(hashed))
+        );
+    }
+    assert_eq!(Bank::usual().only(TRANSFER).aliases, []);
 }
 
 #[test]

@@ -84,7 +84,7 @@ impl Teller {
         self.pay_lasting_by(None, reference, action, memo).await
     }
 
-    /// As [`Self::pay_lasting`]. Nothing is signed after `deadline`, in milliseconds since 1970, and each
+    /// As [`Self::pay_lasting`]. Nothing is sent after `deadline`, in milliseconds since 1970, and each
     /// order expires by then unless blocks come late. It is then refused with [`Late`](crate::Error::Late).
     pub async fn pay_lasting_by(
         &self,

@@ -134,3 +134,34 @@ fn a_restarted_copy_proves_unpaid_without_the_old_statement_and_never_of_a_hidde
         assert_eq!(gateway.read(&format!("/v1/payments/{paid}"))["outcome"], "settled");
     }
 }
+
+#[test]
+#[should_panic(expected = "both say that they have paid")]
+fn known_limit_of_two_copies_that_get_one_payment_only_one_says_that_it_is_not_earlier() {
+    // In so short a window, all copies give their orders the same last height.
+    let (sandbox, _net) =
+        with_bank(&Init { window_blocks: Some(15), block_ms: Some(500), ..quick(1) });
+    let copies = [(); 2].map(|()| Gateway::start(&sandbox, "--from bank"));
+    let order = orders(&sandbox);
+    for number in 0..40 {
+        let order = &order(&format!("rent-{number}"), 1);
+        let answers = thread::scope(|scope| {
+            let callers = copies.each_ref().map(|copy| scope.spawn(move || copy.pay(order)));
+            callers.map(|it| ok(it.join().unwrap()))
+        });
+        assert!(answers.iter().any(|it| it["earlier"] == true), "both say that they have paid");
+    }
+}
+
+#[test]
+#[should_panic(expected = "those that have pruned outvote the full node")]
+fn known_limit_an_unknown_hold_is_not_called_pruned_beside_a_full_node() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let refusal = || Fault::Refuse(keyturn_api::ErrorCode::Pruned);
+    let [one, two] = [(); 2].map(|()| Relay::new(api(&net, 0), "/v1/transfers/", refusal()));
+    let nodes = format!("--node {} --node {} --node {}", api(&net, 0), one.url, two.url);
+    let gateway = Gateway::start(&sandbox, &format!("--from bank {nodes}"));
+    let (status, answer) = gateway.get(&format!("/v1/holds/{:016x}{}", 100, "ab".repeat(24)));
+    assert_eq!(status, 503, "{answer}");
+    assert_ne!(answer["error"]["code"], "pruned", "those that have pruned outvote the full node");
+}

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use keyturn::localnet::Localnet;
-use keyturn_chain::format_time;
+use keyturn::localnet::{Init, Localnet};
+use keyturn_chain::{Action, Amount, format_time};
+use keyturn_client::{Client, Payment, ReferenceText, Teller, Wallet};
 use keyturn_payments::period::now_ms;
 use reqwest::Method;
 use serde_json::Value;
@@ -13,7 +14,8 @@ use super::{Gateway, ok, orders, refused, send, with};
 use crate::operators::{activation, api, pass};
 use crate::paying::short_window;
 use crate::relay::{Fault, LOG, Relay};
-use crate::support::{Sandbox, quick, until, version_4, wait_blocks};
+use crate::support::{Sandbox, ask, quick, until, version_4, wait_blocks};
+use crate::wallets::sent_record::prune;
 use crate::wallets::{balance, with_bank};
 
 const TRANSFER: &str = include_str!("../../../../iso20022/tests/iso20022/transfer.xml");
@@ -49,6 +51,12 @@ fn texts(xml: &Value, tags: &[&str]) -> String {
 #[track_caller]
 pub fn statuses(gateway: &Gateway, text: &str) -> String {
     texts(&ok(post(gateway, text)), &["TxSts", "Cd"])
+}
+
+/// The outcome of the payment that keeps a transaction of `text` from having a status.
+#[track_caller]
+fn met(gateway: &Gateway, text: &str) -> Value {
+    refused(409, "conflict", post(gateway, text))["first"]["outcome"].take()
 }
 
 #[test]
@@ -217,7 +225,7 @@ fn a_transaction_is_one_payment_however_its_member_id_is_spelled() {
     assert_eq!(statuses(&gateway, &text.replace("INV-1", "INV-2")), "RJCT AM05");
 
     ok(gateway.pay(&order("alder/TX-2", 100)));
-    assert_eq!(statuses(&gateway, &text.replace("TX-1", "TX-2")), "ACSC");
+    assert_eq!(met(&gateway, &text.replace("TX-1", "TX-2")), "settled");
     // These are two payments, since no transaction has made either.
     ok(gateway.pay(&order("INV/7", 1)));
     refused(404, "unpaid", gateway.get("/v1/payments/inv%2F7"));
@@ -284,7 +292,7 @@ fn a_resend_with_the_long_bic_meets_the_payment_that_the_short_one_met() {
     let text =
         message(&[(1, "1")]).replace("<UETR>3f2b8c1e-7a45-4d09-9b6e-000000000001</UETR>", "");
     for bic in ["AAAADEFF", "AAAADEFFXXX"] {
-        assert_eq!(statuses(&gateway, &text.replace("AAAADEFF", bic)), "ACSC");
+        assert_eq!(met(&gateway, &text.replace("AAAADEFF", bic)), "settled");
     }
     assert_eq!(balance(&sandbox), 900);
 }
@@ -322,11 +330,11 @@ fn a_transaction_under_the_reference_of_a_hold_has_the_status_of_its_end() {
     let by_id = message(&[(1, "1")]).replace(uetr, "");
     for (name, text, end, status) in [
         (uetr, message(&[(1, "1")]), "accept", "ACSC"),
-        ("AAAADEFF/TX-1", by_id.clone(), "accept", "ACSC"),
+        ("AAAADEFFXXX/TX-1", by_id.clone(), "accept", "ACSC"),
         ("AAAADEFFXXX/TX-2", by_id.replace("TX-1", "TX-2"), "decline", "RJCT AM05"),
     ] {
         let hold = ok(gateway.pay(&with(&order(name, 100), "hold", 600)))["id"].take();
-        assert_eq!(refused(409, "conflict", post(&gateway, &text))["first"]["outcome"], "held");
+        assert_eq!(met(&gateway, &text), "held");
         assert_eq!(statuses(&gateway, &text.replace(">1</Intr", ">2</Intr")), "RJCT AM05");
         sandbox.ok(&format!("hold {end} {} --from test:1", hold.as_str().unwrap()));
         assert_eq!(statuses(&gateway, &text), status);
@@ -373,16 +381,21 @@ fn behind_a_busy_node(
     (node, Gateway::start(sandbox, &options))
 }
 
-/// The status of a transaction that has `time_ms` left, and whose order no node takes during `wait`.
-fn status_after(time_ms: u64, wait: impl FnOnce(&Localnet, &Relay, u64)) -> String {
-    let (sandbox, net) = with_bank(&quick(1));
+/// The status of a transaction that has `time_ms` left. No node takes its order during `wait`, until that
+/// clears the flag.
+fn status_after(
+    validators: usize,
+    time_ms: u64,
+    wait: impl FnOnce(&Localnet, &Relay, &AtomicBool, u64),
+) -> String {
+    let (sandbox, net) = with_bank(&quick(validators));
     drop(start(&sandbox, "BBBBFRPP", "test:1"));
     let is_busy = Arc::new(AtomicBool::new(true));
     let (slow, gateway) = behind_a_busy_node(&sandbox, &net, &is_busy);
     let deadline = gateway.read("/v1/account")["time"].as_u64().unwrap() + time_ms;
     std::thread::scope(|scope| {
         let caller = scope.spawn(|| statuses(&gateway, &expiring_at(deadline, &[(1, "1")])));
-        wait(&net, &slow, deadline);
+        wait(&net, &slow, &is_busy, deadline);
         is_busy.store(false, Ordering::Relaxed);
         caller.join().unwrap()
     })
@@ -390,20 +403,31 @@ fn status_after(time_ms: u64, wait: impl FnOnce(&Localnet, &Relay, u64)) -> Stri
 
 #[test]
 fn a_transaction_whose_order_is_held_up_past_its_deadline_is_rejected() {
-    assert_eq!(status_after(600_000, |_, _, _| ()), "ACSC");
-    assert_eq!(status_after(2000, |net, _, _| wait_blocks(net, 0, 25)), "RJCT TM01");
+    assert_eq!(status_after(1, 600_000, |_, _, _, _| ()), "ACSC");
+    assert_eq!(status_after(1, 2000, |net, _, _, _| wait_blocks(net, 0, 25)), "RJCT TM01");
+}
+
+/// The status of a transaction whose deadline passes in a halt, in which its node `takes` its order.
+fn status_after_a_halt(takes: bool) -> String {
+    status_after(2, 12_000, |net, relay, is_busy, deadline| {
+        until("it is signed", || !relay.requests("/v1/transfers").is_empty());
+        net.pause(&[1]).unwrap();
+        is_busy.store(!takes, Ordering::Relaxed);
+        until("the deadline passes", || now_ms() > deadline + 2000);
+        net.resume(&[1]).unwrap();
+        wait_blocks(net, 0, 5);
+    })
+}
+
+#[test]
+fn an_order_that_no_node_has_taken_is_not_sent_after_its_deadline() {
+    assert_eq!(status_after_a_halt(false), "RJCT TM01");
 }
 
 #[test]
 #[should_panic(expected = "it has settled late")]
 fn known_limit_a_transaction_whose_deadline_passes_in_a_halt_is_rejected() {
-    let status = status_after(12_000, |net, relay, deadline| {
-        until("it is signed", || !relay.requests("/v1/transfers").is_empty());
-        net.pause(&[0]).unwrap();
-        until("the deadline passes", || now_ms() > deadline);
-        net.resume(&[0]).unwrap();
-    });
-    assert_eq!(status, "RJCT TM01", "it has settled late");
+    assert_eq!(status_after_a_halt(true), "RJCT TM01", "it has settled late");
 }
 
 /// A transaction whose only name is `AAAADEFF/TX-1`.
@@ -417,14 +441,14 @@ fn a_retry_in_json_at_another_copy_does_not_pay_beside_a_waiting_transaction() {
     let (other, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
     let is_busy = Arc::new(AtomicBool::new(true));
     let (slow, gateway) = behind_a_busy_node(&sandbox, &net, &is_busy);
-    let status = std::thread::scope(|scope| {
-        let caller = scope.spawn(|| statuses(&gateway, &by_txid()));
+    let first = std::thread::scope(|scope| {
+        let caller = scope.spawn(|| met(&gateway, &by_txid()));
         until("it is signed", || !slow.requests("/v1/transfers").is_empty());
         ok(other.pay(&order("AAAADEFF/TX-1", 100)));
         is_busy.store(false, Ordering::Relaxed);
         caller.join().unwrap()
     });
-    assert_eq!((status.as_str(), balance(&sandbox)), ("ACSC", 900));
+    assert_eq!((first, balance(&sandbox)), ("settled".into(), 900));
 }
 
 #[test]
@@ -461,7 +485,7 @@ fn a_transaction_meets_a_payment_under_its_short_bic_from_before_version_5() {
     let gateway = start(&sandbox, "BBBBFRPP", "test:1");
     ok(gateway.pay(&orders(&sandbox)("AAAADEFF/TX-1", 100)));
     activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 5"));
-    assert_eq!((statuses(&gateway, &by_txid()).as_str(), balance(&sandbox)), ("ACSC", 900));
+    assert_eq!((met(&gateway, &by_txid()), balance(&sandbox)), ("settled".into(), 900));
 }
 
 #[test]
@@ -473,14 +497,97 @@ fn a_body_that_is_no_message_is_refused_with_no_node() {
 }
 
 #[test]
-fn a_transaction_that_another_payment_under_its_short_bic_rejects_is_cancelled() {
+fn a_transaction_has_no_status_from_a_payment_under_another_spelling() {
     let (sandbox, _net) = with_bank(&quick(1));
     let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
-    ok(gateway.pay(&order("AAAADEFF/TX-1", 7)));
-    assert_eq!(statuses(&gateway, &by_txid()), "RJCT AM05");
-    refused(409, "conflict", gateway.pay(&order("AAAADEFFXXX/TX-1", 100)));
-    assert_eq!(statuses(&gateway, &by_txid().replace(">1</Intr", ">0.07</Intr")), "ACSC");
-    assert_eq!(balance(&sandbox), 993);
+    for (agent, number) in ["AAAADEFF", "aaaadeff", "aaaadeffxxx"].into_iter().zip(1..) {
+        let paid = ok(gateway.pay(&order(&format!("{agent}/TX-{number}"), 100)));
+        let text = by_txid().replace("TX-1", &format!("TX-{number}"));
+        // Neither another amount nor a fault may reject what can be paid.
+        for sum in [">1</Intr", ">2</Intr", ">0</Intr"] {
+            let answer = refused(409, "conflict", post(&gateway, &text.replace(">1</Intr", sum)));
+            for field in ["id", "reference", "outcome"] {
+                assert_eq!(answer["first"][field], paid[field]);
+            }
+        }
+    }
+    assert_eq!(balance(&sandbox), 700);
+}
+
+#[test]
+fn a_transaction_that_a_payment_under_its_own_reference_settles_is_not_paid_under_its_short_bic() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
+    ok(gateway.pay(&order("AAAADEFFXXX/TX-1", 100)));
+    assert_eq!(statuses(&gateway, &by_txid()), "ACSC");
+    refused(409, "conflict", gateway.pay(&order("AAAADEFF/TX-1", 100)));
+    assert_eq!(balance(&sandbox), 900);
+}
+
+#[test]
+fn a_transaction_has_its_mark_though_a_rejected_payment_has_its_short_bic() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
+    assert_eq!(ok(gateway.pay(&order("AAAADEFF/TX-1", 5000)))["outcome"], "rejected");
+    assert_eq!(statuses(&gateway, &by_txid()), "ACSC");
+    assert_eq!(statuses(&gateway, &by_txid().replace("INV-1", "INV-2")), "RJCT AM05");
+    assert_eq!(balance(&sandbox), 900);
+}
+
+#[test]
+fn a_paid_transaction_with_a_mended_name_is_not_rejected() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
+    let text = by_txid().replace("INV-1", "NOTPROVIDED");
+    assert_eq!(statuses(&gateway, &text), "ACSC");
+    assert_eq!(met(&gateway, &text.replace("Ann Lee", "Anne Lee")), "settled");
+}
+
+#[test]
+fn another_clients_payment_of_nothing_is_no_claim() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
+    ok(gateway.pay(&order("INV/7", 1)));
+    let reference = "inv/7".parse::<ReferenceText>().unwrap().reference();
+    ask(async {
+        let client = Client::start(sandbox.light(&net));
+        let teller = Teller::open(&client, Wallet::open(&sandbox.path("bank"))?).await?;
+        let nothing = Action::Pay { receiver: teller.account(), amount: Amount(0) };
+        Ok(teller.pay(Payment::new(reference, nothing)).await?)
+    })
+    .unwrap();
+    let own = gateway.read("/v1/payments/inv%2F7");
+    assert_eq!(own["reason"], "zero_amount");
+    assert_eq!(refused(409, "conflict", gateway.pay(&order("inv/7", 1)))["first"]["id"], own["id"]);
+}
+
+#[test]
+fn a_pruned_payment_stops_its_namesake_only_if_that_has_a_bic() {
+    let (sandbox, net) = with_bank(&Init { body_blocks: Some(1), ..short_window(1) });
+    let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
+    ok(gateway.pay(&order("INV/7", 1)));
+    assert_eq!(statuses(&gateway, &by_txid()), "ACSC");
+    wait_blocks(&net, 0, 45);
+    prune(&sandbox, &net);
+    assert_eq!(ok(gateway.pay(&order("inv/7", 1)))["outcome"], "settled");
+    refused(409, "conflict", gateway.pay(&order("aaaadeff/TX-1", 100)));
+    assert_eq!(balance(&sandbox), 898);
+}
+
+#[test]
+fn transactions_that_meet_payments_under_their_short_bic_send_no_order() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
+    let mut text = message(&Vec::from_iter((1..=20).map(|end| (end, "1"))));
+    for end in 1..=20 {
+        ok(gateway.pay(&order(&format!("AAAADEFF/T{end}"), 1)));
+        let uetr = format!("3f2b8c1e-7a45-4d09-9b6e-{end:012}");
+        text = text.replacen("TX-1", &format!("T{end}"), 1).replace(&uetr, "");
+    }
+    let before = gateway.metric("bulks_total");
+    let answer = post(&gateway, &text);
+    assert_eq!(gateway.metric("bulks_total"), before);
+    refused(409, "conflict", answer);
 }
 
 #[test]
@@ -532,23 +639,44 @@ fn a_past_period_is_given_by_its_dates_in_a_halt() {
 
 #[test]
 #[should_panic(expected = "both have paid")]
-fn known_limit_a_transaction_meets_a_payment_under_its_bic_in_another_case() {
+fn known_limit_a_transaction_meets_a_payment_under_its_bic_in_mixed_case() {
     let (sandbox, _net) = with_bank(&quick(1));
     let gateway = start(&sandbox, "BBBBFRPP", "test:1");
-    ok(gateway.pay(&orders(&sandbox)("aaaadeff/TX-1", 100)));
-    assert_eq!(statuses(&gateway, &by_txid()), "ACSC");
+    ok(gateway.pay(&orders(&sandbox)("AaaaDEff/TX-1", 100)));
+    post(&gateway, &by_txid());
     assert_eq!(balance(&sandbox), 900, "both have paid");
 }
 
 #[test]
-#[should_panic(expected = "it has no status")]
-fn known_limit_a_paid_transaction_keeps_its_status_in_a_halt() {
+#[should_panic(expected = "both have paid")]
+fn known_limit_a_transfer_meets_a_transaction_under_its_bic_in_small_letters() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    assert_eq!(statuses(&start(&sandbox, "BBBBFRPP", "test:1"), &by_txid()), "ACSC");
+    sandbox.run("transfer --from bank --to test:1 --amount 100 --reference aaaadeff/TX-1");
+    assert_eq!(balance(&sandbox), 900, "both have paid");
+}
+
+#[test]
+#[should_panic(expected = "it shows the claim")]
+fn known_limit_the_command_line_finds_a_transaction_under_its_short_bic() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    assert_eq!(statuses(&start(&sandbox, "BBBBFRPP", "test:1"), &by_txid()), "ACSC");
+    let found = sandbox.run("receipt get --from bank --reference AAAADEFF/TX-1").1;
+    assert_eq!(found["outcome"], "settled", "it shows the claim");
+}
+
+#[test]
+fn a_paid_transaction_keeps_its_status_in_a_halt() {
     let (sandbox, net) = with_bank(&quick(2));
-    let (gateway, text) = (start(&sandbox, "BBBBFRPP", "test:1"), message(&[(1, "1")]));
-    assert_eq!(statuses(&gateway, &text), "ACSC");
+    let (gateway, text) = (start(&sandbox, "BBBBFRPP", "test:1"), message(&[(1, "1"), (2, "99")]));
+    let other = start(&sandbox, "BBBBFRPP", "test:1");
+    assert_eq!(statuses(&gateway, &text), "ACSC RJCT AM04");
+    assert_eq!(statuses(&gateway, &by_txid().replace("TX-1", "TX-9")), "ACSC");
     net.kill(&[1]).unwrap();
     until("the halt shows", || gateway.get("/readyz").0 == 503);
-    assert_eq!(post(&gateway, &text).0, 200, "it has no status");
+    assert_eq!([&gateway, &other].map(|it| statuses(it, &text)), ["ACSC RJCT AM04"; 2]);
+    assert_eq!(statuses(&gateway, &by_txid().replace("TX-1", "TX-9")), "ACSC");
+    refused(503, "stalled", post(&gateway, &message(&[(1, "1"), (3, "1")])));
 }
 
 #[test]
