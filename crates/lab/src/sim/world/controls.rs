@@ -38,7 +38,7 @@ impl Simulation {
         trace!(self, Story, "m{machine} starts");
         let life = self.timeline.planned;
         let (network, id, host) =
-            (*self.judge.network(), self.new_id(), &mut self.machines[machine]);
+            (*self.judge.network(), self.new_id(machine), &mut self.machines[machine]);
         let signer = host.signer.as_ref().map(|_| Hash::default());
         let keeper = Keeper { network, validator: Some(host.validator), signer };
         let mut recovered = host.disk.log.open_for_node(keeper, id);
@@ -102,12 +102,6 @@ impl Simulation {
         self.learn_committees(machine);
         self.wake(machine, Thread::Executor, self.now);
         self.wake(machine, Thread::Net, self.now);
-    }
-
-    /// What a guard draws at its start.
-    pub(super) fn new_id(&mut self) -> [u8; 16] {
-        self.guard_starts += 1;
-        self.guard_starts.to_le_bytes()
     }
 
     /// Says goodbye, and then ends the processes.

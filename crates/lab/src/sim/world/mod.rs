@@ -10,11 +10,11 @@ mod signer;
 mod threads;
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::fmt;
 use std::time::Duration;
 
-use keyturn_chain::{Committee, Genesis, Height, ValidatorId};
+use keyturn_chain::{Committee, Genesis, Height, SeatId, ValidatorId};
 use keyturn_crypto::{Keyring, ProtocolVersion};
 use keyturn_protocol::{Message, Standing};
 use keyturn_storage::Pool;
@@ -81,7 +81,8 @@ pub struct Simulation {
     timeline: Timeline,
     /// Depends on the order and time of every event so far.
     pub(super) fingerprint: u64,
-    guard_starts: u128,
+    /// The id of each start of a guard, and its validator.
+    guard_starts: BTreeMap<SeatId, ValidatorId>,
 }
 
 enum Event {
@@ -161,7 +162,7 @@ impl Simulation {
             watch: Watch::default(),
             timeline: Timeline::default(),
             fingerprint: 0,
-            guard_starts: 0,
+            guard_starts: BTreeMap::new(),
         };
         for (id, key) in (0..).zip(founding.validators) {
             let machine = world.add_machine(ValidatorId(id), Keyring(vec![key]));

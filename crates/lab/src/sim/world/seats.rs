@@ -1,6 +1,6 @@
 //! What the judge needs to know of a machine's seat, and the move of a validator to another machine.
 
-use keyturn_chain::{Height, Vote};
+use keyturn_chain::{Height, SeatId, Vote};
 
 use super::{Simulation, trace};
 use crate::sim::judge::{Signatory, Verdict};
@@ -26,10 +26,20 @@ impl Simulation {
         named.is_some() && named == self.starts_of(machine).pop()
     }
 
-    /// Whether `height` belongs to an id that is not from the record of `machine` or of its signer.
+    /// What the guard of `machine`, or of its signer, draws at its start.
+    pub(super) fn new_id(&mut self, machine: usize) -> [u8; 16] {
+        let id = (self.guard_starts.len() as u128 + 1).to_le_bytes();
+        self.guard_starts.insert(SeatId(id), self.machines[machine].validator);
+        id
+    }
+
+    /// Whether `height` belongs to an id that the validator of `machine` drew on another machine, or in a
+    /// record that is lost.
     pub(super) fn is_stranger(&self, machine: usize, height: Height) -> bool {
-        let named = self.judge.seats.id_at(self.machines[machine].validator, height);
-        named.is_some_and(|id| !self.starts_of(machine).contains(&id))
+        let validator = self.machines[machine].validator;
+        self.judge.seats.id_at(validator, height).is_some_and(|id| {
+            self.guard_starts.get(&id) == Some(&validator) && !self.starts_of(machine).contains(&id)
+        })
     }
 
     /// Whether another machine has the same keys, and no signer stands between the two.

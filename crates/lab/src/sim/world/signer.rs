@@ -114,7 +114,7 @@ impl Simulation {
             let label = Label { coverage: Coverage::SinceMade, ..Label::default() };
             record.set_label(&label).expect("memory can be written");
         }
-        let guard = record.open_for_signer(self.new_id());
+        let guard = record.open_for_signer(self.new_id(machine));
         let (arbiter, none) = (Arbiter::new(self.now, guard, None), Group::default());
         let signer = RemoteSigner {
             arbiter,
@@ -168,7 +168,7 @@ impl Simulation {
     /// Starts the signer of `machine` again, with its disk or else with a `copy`, which it notices.
     pub fn restart_signer(&mut self, machine: usize, copy: Option<SignerBackup>) {
         trace!(self, Story, "the signer of m{machine} restarts");
-        let (is_copy, id) = (copy.is_some(), self.new_id());
+        let (is_copy, id) = (copy.is_some(), self.new_id(machine));
         let SignerBackup { mut record, served } =
             copy.unwrap_or_else(|| self.back_up_signer(machine));
         let signer = &mut *self.machines[machine].signer.as_ref().expect("it has a signer").lock();
