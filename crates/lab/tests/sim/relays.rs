@@ -241,14 +241,17 @@ fn a_stalled_node_repeats_its_requests_to_relays_since_one_may_have_been_lost() 
 
 #[test]
 fn relays_send_at_once_what_is_needed_but_gather_spare_votes() {
-    let voting = [1, 2, 3, 4].map(|seed| {
+    let times = [1, 2, 3, 4].map(|seed| {
         let prediction = Scenario { seed, ..scenario(Name::Calm, 64, 3) }.predict(1);
         let era = &prediction.eras[0];
         assert!(era.sent_by_kind["other"].0 < 36.0, "{prediction}");
         // The heaviest votes are verified first, so that a quorum takes fewer.
         assert!(era.cpu_by_thread[&Thread::Checks] < 8.7, "{prediction}");
-        // This leaves out the leader's wait and the execution, in which relays of votes have no part.
-        era.moments[&Moment::Decided].p50 - era.moments[&Moment::PrepareSigned].p50
+        (era.moments[&Moment::PrepareSigned].p50, era.moments[&Moment::Decided].p50)
     });
+    let decided = times.map(|(_, decided)| decided);
+    assert!(decided.iter().sum::<f64>() / 4.0 < 168.0, "blocks were decided after {decided:?} ms");
+    // This leaves out the leader's wait and the execution, in which relays of votes have no part.
+    let voting = times.map(|(prepared, decided)| decided - prepared);
     assert!(voting.iter().sum::<f64>() / 4.0 < 108.0, "two phases of votes took {voting:?} ms");
 }
