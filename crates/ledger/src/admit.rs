@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use keyturn_chain::{Floor, Height, Order, Transfer};
+use keyturn_crypto::Rule;
 
 use crate::gate::Gated;
 use crate::lookup::Used;
@@ -111,9 +112,9 @@ impl State {
     fn lack_of_room(&self, bulk: &Order, gated: &Gated) -> Option<Refusal> {
         let sender = gated.sender.as_ref().ok().filter(|_| bulk.is_atomic())?;
         let (rules, members) = (Rules::of(self), bulk.member_count());
-        let is_counted = bulk.details.created.is_none();
+        let is_counted = bulk.names().any(|(_, created)| created.is_none());
         let fits = |room| rules.has_room(Filled::default(), members, is_counted.then_some(room));
-        if !is_counted && bulk.names().any(|(_, created)| created.is_none()) {
+        if is_counted && bulk.details.created.is_some() && !rules.has(Rule::BoundedLog) {
             Some(Refusal::DatedBeforeLasting)
         } else if !fits(u32::MAX) {
             Some(Refusal::NoBlockHasRoom { members })

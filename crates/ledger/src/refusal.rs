@@ -71,7 +71,7 @@ pub enum Refusal {
          outlive the hold on its reference: sign the others again without it"
     )]
     OutlivesHold { outcome: Height },
-    /// Only admission refuses this. A block would take it past the limits on the log.
+    /// Only admission refuses this, before version 6. A block would take it past the limits on the log.
     #[error(
         "the atomic bulk begins with a member that has a creation time, and a later one has none: give \
          each a time, or put one without a time first"

@@ -96,10 +96,22 @@ fn known_limit_before_version_6_no_block_passes_the_limit_on_the_log() {
 
 #[test]
 fn what_admission_calls_fit_gets_an_outcome_alone_and_together_keeps_the_limits() {
+    let expected = ["BrokenBulk", "DatedBeforeLasting", "LastingLimit", "NoBlockHasRoom"];
+    assert_eq!(admit_and_commit(ProtocolVersion::V5), expected);
+}
+
+#[test]
+fn from_version_6_admission_takes_dated_members_before_lasting_ones() {
+    let expected = ["BrokenBulk", "LastingLimit", "NoBlockHasRoom"];
+    assert_eq!(admit_and_commit(ProtocolVersion::V6), expected);
+}
+
+/// Holds what admission calls fit to the blocks and their limits. Returns the kinds of its refusals.
+fn admit_and_commit(version: ProtocolVersion) -> Vec<String> {
     let mut refusals = BTreeSet::new();
     for seed in 0..24 {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let mut bank = with_low_limits(ProtocolVersion::V5, rng);
+        let mut bank = with_low_limits(version, rng);
         for _ in 0..15 {
             let mut fit = Vec::new();
             for transfer in Vec::from_iter((0..10).map(|_| draw(&bank, rng))) {
@@ -122,8 +134,7 @@ fn what_admission_calls_fit_gets_an_outcome_alone_and_together_keeps_the_limits(
             }
         }
     }
-    let expected = ["BrokenBulk", "DatedBeforeLasting", "LastingLimit", "NoBlockHasRoom"];
-    assert_eq!(Vec::from_iter(refusals), expected);
+    Vec::from_iter(refusals)
 }
 
 #[test]
