@@ -11,3 +11,8 @@
 **Cost.** Such a proposal is retried an epoch later. A validator that rotates in every epoch can halve its tries, but cannot delay its first one.
 
 **Tests.** `a_key_rotates_although_a_proposal_fails_at_every_try`, whose story fails on version 5, and `a_proposal_does_not_give_its_last_chance_to_rotations`.
+
+## What remains
+
+A tester of the core found that the proposal looks for rotations only among its own members. So the rotation of a validator that it would remove still waits, until the proposal is cancelled, lapses or succeeds, or another validator rotates.
+That validator goes on voting. The rule was left as it is, since a change of execution would have met no tester before the release. `known_limit_a_key_rotates_beside_a_failing_proposal_to_remove_its_owner` shows it.

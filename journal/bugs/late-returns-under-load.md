@@ -1,6 +1,6 @@
 # Restarted validators vote late under heavy load, and one once had no state
 
-**Found by** [the national run](../national-run.md#the-fourth-run), a run of 499 machines, and [a test that failed once](load-waited-for-a-dropped-snapshot.md). All three are open, and no test shows them.
+**Found by** [the national run](../national-run.md#the-fourth-run), a run of 499 machines, and [a test that failed once](load-waited-for-a-dropped-snapshot.md). All three are open.
 These traces looked for a fault, as opposed to a lack of speed. They used a release build on one machine.
 
 | Run | What it showed |
@@ -11,6 +11,8 @@ These traces looked for a fault, as opposed to a lack of speed. They used a rele
 | 48 runs of `bench rejoin` with epochs of one second, three at a time on one core, about half of them with `--wipe` | Every node had a state within 7.4 s, and voted within 17 s |
 
 After a snapshot, the blocks since are executed one by one, and the executor takes turns with its workers. That would explain a node that is slow though its cores are not full, as in the national run.
-To overlap those steps is work on speed, and was not tried. The simulator's seven validators vote again within 5.2 s at 65,000 payments a second, so it cannot show the delay.
+To overlap those steps is work on speed, and was not tried. The simulator's seven validators vote again within 5.2 s at 65,000 payments a second. On hosts that leave them a fifth of a core, they need up to 18 s at 6,000 a second, and an expected failure holds that.
 
-The node with no state did not come again, and a reading of the load, the snapshot's fetch and their waits found no further way to it.
+The simulator's 499 validators have a p99 of 2.3 s after a power cut, where the target is 1.6 s, but that run takes 400 s of processor time. The expected failure uses 300 on slower hosts, with 3.0 s. Neither shows the stalls of 12 s, nor a validator that never votes again.
+
+The node with no state did not come again, and a reading of the load, the snapshot's fetch and their waits found no further way to it. So no test can show it.

@@ -22,4 +22,7 @@ Each row is one run on a shared machine, whose load varied, so only the large di
 ## What remains
 
 Over HTTP/1.1 the limit on connections comes first, and [a request costs more once many are open](../gateway.md#20000-a-second-over-http11). Holding a refusal back does not help there, since the connection is needed for newcomers.
-With a limit of 6,000 files, such a gateway said `busy`, kept paying 4,000 to 5,000 a second, and caught up. The case of 20,000 a second on two cores could not be run, since the machine allowed only 20,000 open files. It has no test, because it is a matter of the processor's speed.
+With a limit of 6,000 files, such a gateway said `busy`, kept paying 4,000 to 5,000 a second, and caught up. The case of 20,000 a second on two cores could not be run, since the machine allowed only 20,000 open files. That rate has no test, because it is a matter of the processor's speed.
+
+What a server does once it is that far behind has one. A node with room for 32 connections was paused while 120 payers sent their requests. In eight runs it then closed 81 to 88 of them unanswered, since it accepts faster than it reads, and a connection that is not yet read counts as quiet.
+A gateway has the same server. Such a payer repeats its request, and loses only time. A grace for new connections was not tried, since idle callers could use it to keep payers out.

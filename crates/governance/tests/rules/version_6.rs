@@ -3,7 +3,7 @@
 use keyturn_chain::ValidatorId;
 use keyturn_chain::control::view::Ending;
 use keyturn_chain::control::{
-    Change, Parameter, Proposal, ProposalId, Replacement, Request, Share,
+    Change, Membership, Parameter, Proposal, ProposalId, Replacement, Request, Share,
 };
 use keyturn_crypto::{ProtocolVersion, SecretKey, Suite};
 
@@ -50,6 +50,10 @@ fn any_change() -> Change {
     Change::Parameters(vec![Parameter::LastingPerSecond(7)])
 }
 
+fn removal_of(id: u32) -> Change {
+    Change::Members(Membership { remove: vec![ValidatorId(id)], ..Membership::default() })
+}
+
 fn a_thief_cancels(version: ProtocolVersion) {
     for blocks_later in [0, 5] {
         let mut chain = chain(version);
@@ -88,9 +92,9 @@ fn replaced_keys_can_complete_a_cancellation_and_nodes_of_version_5_offer_no_oth
     }
 }
 
-fn rotate_beside_a_failing_proposal(version: ProtocolVersion) {
+fn rotate_beside_a_failing_proposal(version: ProtocolVersion, change: Change) {
     let mut chain = chain(version);
-    let (id, _) = chain.nominate(chain.terms(any_change()));
+    let (id, _) = chain.nominate(chain.terms(change));
     chain.set_up(6..10, false);
     let keys = chain.register(0..1, ED25519);
     chain.fail_each_proposal_for(40);
@@ -103,13 +107,20 @@ fn rotate_beside_a_failing_proposal(version: ProtocolVersion) {
 
 #[test]
 fn a_key_rotates_although_a_proposal_fails_at_every_try() {
-    rotate_beside_a_failing_proposal(V6);
+    rotate_beside_a_failing_proposal(V6, any_change());
+    rotate_beside_a_failing_proposal(V6, removal_of(1));
+}
+
+#[test]
+#[should_panic(expected = "the rotation waits for the proposal")]
+fn known_limit_a_key_rotates_beside_a_failing_proposal_to_remove_its_owner() {
+    rotate_beside_a_failing_proposal(V6, removal_of(0));
 }
 
 #[test]
 #[should_panic(expected = "the rotation waits for the proposal")]
 fn known_limit_before_version_6_a_key_rotates_beside_a_failing_proposal() {
-    rotate_beside_a_failing_proposal(V5);
+    rotate_beside_a_failing_proposal(V5, any_change());
 }
 
 #[test]

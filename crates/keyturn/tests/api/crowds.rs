@@ -6,10 +6,10 @@ use futures_util::future::join_all;
 use keyturn_api::paths;
 use keyturn_node::Config;
 use serde_json::json;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 
-use crate::harness::{Net, settings, until};
+use crate::harness::{Net, hex_of, settings, until};
 
 fn under_a_limit_on_files(net: &Net, limit: usize) -> Command {
     let mut command = Command::new("sh");
@@ -35,6 +35,31 @@ async fn more_idle_callers_than_open_files_leave_the_node_committing() {
     assert_eq!(net.submit(0, &net.pay(0, 1, 1, 1)).await.ok()["outcome"], "settled");
     net.localnet.stop(&[0]).unwrap();
     assert!(node.wait().unwrap().success());
+}
+
+/// A pause stands in for a processor that is too busy to read its sockets.
+#[tokio::test]
+#[should_panic(expected = "payers are cut off")]
+async fn known_limit_a_node_that_falls_behind_its_payers_answers_each() {
+    let net = Net::stopped(&settings(1));
+    let mut node = under_a_limit_on_files(&net, 128).spawn().unwrap();
+    until("it is ready", async || net.node(0).ready().await.ok()).await;
+    let (api, mut payers) = (net.localnet.home(0).config().unwrap().api, Vec::new());
+    net.localnet.pause(&[0]).unwrap();
+    for reference in 0..120 {
+        let body = json!({ "transfer": hex_of(&net.pay(0, 1, 1, reference)) }).to_string();
+        let head = format!("POST {} HTTP/1.1\r\nhost: node\r\n", paths::TRANSFERS);
+        let sizes = format!("content-type: application/json\r\ncontent-length: {}", body.len());
+        let mut payer = TcpStream::connect(api).await.unwrap();
+        payer.write_all(format!("{head}{sizes}\r\n\r\n{body}").as_bytes()).await.unwrap();
+        payers.push(payer);
+    }
+    net.localnet.resume(&[0]).unwrap();
+    let answers = join_all(payers.iter_mut().map(AsyncReadExt::read_u8)).await;
+    net.localnet.stop(&[0]).unwrap();
+    assert!(node.wait().unwrap().success());
+    let cut_off = answers.iter().filter(|answer| answer.is_err()).count();
+    assert!(cut_off == 0, "{cut_off} payers are cut off");
 }
 
 #[test]
