@@ -1,9 +1,10 @@
 import socket
+from contextlib import nullcontext
 
 import pytest
 
 from keyturn import Wallet
-from local_network import LocalNetwork
+from local_network import LocalNetwork, without_index
 
 
 @pytest.fixture(autouse=True)
@@ -47,7 +48,8 @@ def shop(network):
     return Wallet.load_test(network.directory / "net", 1).account
 
 
-@pytest.fixture
-def no_index(monkeypatch):
-    """Leaves a dated reference to the chain, as a program does that signs for itself."""
-    monkeypatch.setattr("keyturn.names.UsedNames.require_unused", lambda *_: None)
+@pytest.fixture(params=[nullcontext, without_index], ids=["index", "chain"])
+def either_guard(request):
+    """The index refuses a reused dated reference first, and the chain does if it misses that."""
+    with request.param():
+        yield

@@ -5,9 +5,10 @@ import os
 import subprocess
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import Self
+from unittest.mock import patch
 
 import httpx
 
@@ -149,6 +150,11 @@ class Counter(httpx.HTTPTransport):
 
     def count(self, text: str) -> int:
         return sum(text in path for path in self.asked)
+
+
+def without_index() -> AbstractContextManager[object]:
+    """Leaves a dated reference to the chain, as release 0.4.0 does."""
+    return patch("keyturn.names.UsedNames.require_unused", lambda *_: None)
 
 
 class Gone(Counter):

@@ -32,7 +32,7 @@ from keyturn.encoding import encode
 from keyturn.intents import Intent
 from keyturn.nodes import Nodes
 from keyturn.references import make_reference
-from local_network import Gone, LocalNetwork
+from local_network import Gone, LocalNetwork, without_index
 from test_payments import wait_for
 
 WINDOW = 200
@@ -133,7 +133,7 @@ def test_all_calls_agree_on_payments_under_the_floor_beside_others_holds(
         pruning.pay(dated, *unpaid)
 
 
-@pytest.mark.usefixtures("no_index")
+@pytest.mark.usefixtures("either_guard")
 def test_a_rival_with_another_time_ends_the_call_though_other_nodes_are_busy(tmp_path):
     with LocalNetwork(
         tmp_path, "--validators=1", version=5, window_blocks=3000
@@ -418,6 +418,34 @@ def test_the_index_has_the_first_kept_block_and_skips_only_what_was_pruned_at_fi
                 kept = pay(client, "B").height + 1
                 with pytest.raises(NodeError, match=r"^pruned"):
                     pay(other, "C")
+
+
+def test_each_of_two_payments_under_one_reference_keeps_its_answer(
+    network, client, dated, shop, tmp_path
+):
+    first = client.pay(dated, *(row := Payment(shop, 5, "A", created=datetime.now(UTC))))
+    wait_for(client, first.height + WINDOW + 2)
+    with without_index(), network.client(state_dir=tmp_path / "other") as other:
+        second = other.pay(dated, *(reuse := row._replace(created=datetime.now(UTC))))
+    assert [client.pay(dated, *it) for it in (reuse, row)] == [second, first]
+    assert client.account(dated.account).balance == 490
+
+
+def test_the_claim_of_a_transaction_keeps_its_reference_from_a_dated_payment(
+    network, client, dated, shop
+):
+    account, memo = client.account(dated.account), Details(memo=b"pacs.008")
+    claim = Intent(Pay(account.id, 0), [make_reference("AAAADEFF/TX-1")], details=memo)
+    order = claim.order(account.id, account.height + WINDOW)
+    signed = order.sign(dated.signer_for(account.keys), client.genesis.hash)
+    httpx.post(f"{network.urls[0]}/v1/transfers", json={"transfers": [encode(signed).hex()]})
+    (claimed,) = client.look_up(account.id, "AAAADEFF/TX-1")
+    assert claimed.reason is Reason.ZERO_AMOUNT
+    assert not client.pay(dated, shop, 0, "ZERO", created=datetime.now(UTC)).settled
+    wait_for(client, client.account(account.id).height + WINDOW + 2)
+    with pytest.raises(NodeError, match=r"^reused"):
+        client.pay(dated, shop, 5, "AAAADEFF/TX-1", created=datetime.now(UTC))
+    assert client.pay(dated, shop, 5, "ZERO", created=datetime.now(UTC)).settled
 
 
 def test_a_repeat_that_only_a_pruned_block_could_judge_is_not_sent_without_end(

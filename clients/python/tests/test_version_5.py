@@ -31,7 +31,7 @@ from keyturn import (
     encode,
 )
 from keyturn.log import LogProof
-from local_network import Counter, LocalNetwork, Meddler
+from local_network import Counter, LocalNetwork, Meddler, without_index
 from test_drafts import rows, run_readme
 from test_payments import wait_for
 from test_pruning import prune
@@ -198,7 +198,6 @@ def test_only_a_dated_accounts_payments_have_created(client, bank, dated, shop):
     assert client.rekey(dated, Signer.generate("lattice"), "KEYS", without_backup=True).settled
 
 
-@pytest.mark.usefixtures("no_index")
 def test_under_the_floor_a_payment_has_its_first_outcome_or_is_too_old(client, dated, shop):
     now = datetime.now(UTC)
     payments = [Payment(shop, 1, f"PAY-{n}", created=now - timedelta(seconds=n)) for n in range(12)]
@@ -206,7 +205,8 @@ def test_under_the_floor_a_payment_has_its_first_outcome_or_is_too_old(client, d
     assert client.pay(dated, *payments[0]).earlier
     outwait_the_window(client)
     # The same reference with another `created` is another payment, and hides nothing.
-    namesake = client.pay(dated, shop, 2, "PAY-1", created=datetime.now(UTC))
+    with without_index():
+        namesake = client.pay(dated, shop, 2, "PAY-1", created=datetime.now(UTC))
     changed = payments[0]._replace(amount=2)
     conflict, *again, too_old = client.pay_many(dated, [changed, *payments[1:], unsent])
     assert (conflict.first, again, type(too_old)) == (paid[0], paid[1:], TooOld)
@@ -216,7 +216,7 @@ def test_under_the_floor_a_payment_has_its_first_outcome_or_is_too_old(client, d
     assert client.account(dated.account).balance == 500 - 13
 
 
-@pytest.mark.usefixtures("no_index")
+@pytest.mark.usefixtures("either_guard")
 def test_a_retry_with_another_created_is_no_final_conflict(network, client, dated, shop):
     def pay_first(request, answer):
         if request.url.path.endswith(dated.account.hex()) and not paid:
@@ -231,7 +231,7 @@ def test_a_retry_with_another_created_is_no_final_conflict(network, client, date
         retrying.pay(dated, shop, 1, "A", created=now + timedelta(milliseconds=1))
 
 
-@pytest.mark.usefixtures("no_index")
+@pytest.mark.usefixtures("either_guard")
 def test_a_list_that_is_retried_with_another_created_does_not_outwait_the_hold(client, dated, shop):
     def dated_now():
         return [it._replace(created=datetime.now(UTC)) for it in rows(shop, 2)]

@@ -22,7 +22,7 @@ from .lacking import said_first_order
 from .queries import Queries
 from .reader import Account, Reader
 from .references import OF_TERMS
-from .transfers import Outcome, Pay, Unpaid
+from .transfers import Outcome, Pay, Reason, Unpaid
 
 T = TypeVar("T")
 
@@ -48,14 +48,16 @@ class UsedNames:
             return
 
         def require(db: CheckedMap) -> bool:
-            if is_whole := _mark(db, account)[0] >= account.height:
-                self._built.add(account.id)
+            # The unread part may hold this very payment.
+            if _mark(db, account)[0] < account.height:
+                return False
+            self._built.add(account.id)
             for intent in checked:
                 name = account.id + intent.reference
                 paid = db.get(name)
                 if paid is not None and db.get(name + _key(intent.details.created_ms)) is None:
                     raise _reused(intent, paid)
-            return is_whole
+            return True
 
         while not self._use(require):
             self.catch_up(queries, account)
@@ -118,7 +120,7 @@ class UsedNames:
                 for reference, details, outcome in uses:
                     name, created = account.id + reference, _key(details.created_ms)
                     db.put(name + created, b"")
-                    if outcome.reason is None:
+                    if outcome.reason is None or _is_claim(details, outcome):
                         db.put(name, created)
                 db.put(account.id, after[0].to_bytes(8) + (after[1] or b""))
 
@@ -179,6 +181,12 @@ def _first_to_read(queries: Queries, account: Account, first: int) -> tuple[int,
 
 def _key(created_ms: int | None) -> bytes:
     return b"-" if created_ms is None else b"%d" % created_ms
+
+
+def _is_claim(details: Details, outcome: Outcome) -> bool:
+    """A gateway takes the short spelling of a pacs.008 transaction so, and pays under the long one."""
+    is_marked = details.created_ms is None and details.memo.startswith(b"pacs.008")
+    return is_marked and outcome.reason is Reason.ZERO_AMOUNT
 
 
 def _can_be_paid_again(intent: Intent) -> bool:

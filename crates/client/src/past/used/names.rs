@@ -11,7 +11,7 @@ use std::{fmt, io};
 
 use futures_util::future::join_all;
 use keyturn_api::CommitQuery;
-use keyturn_chain::{AccountId, Entry, Height, Reference, encode};
+use keyturn_chain::{AccountId, Entry, Height, Outcome, Reason, Reference, encode};
 use keyturn_files::{DirectoryLock, FileError, files};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -82,9 +82,17 @@ fn of_name(reference: Reference, created: Option<u64>) -> Fingerprint {
     Fingerprint::of_bytes(&encode(&(reference, created)))
 }
 
+/// A gateway takes the short spelling of a pacs.008 transaction so, and pays under the long one
+/// (journal/claims-of-transactions.md).
+fn is_claim(Entry { details, outcome, .. }: &Entry) -> bool {
+    let is_marked = details.created.is_none() && details.memo.as_bytes().starts_with(b"pacs.008");
+    is_marked && *outcome == Outcome::Rejected(Reason::ZeroAmount)
+}
+
 fn fingerprints(entries: &[Entry]) -> impl Iterator<Item = Fingerprint> {
     entries.iter().filter(|it| it.role.is_senders()).flat_map(|entry| {
-        let taken = (!entry.outcome.is_rejected()).then(|| Fingerprint::of(entry.reference));
+        let is_taken = !entry.outcome.is_rejected() || is_claim(entry);
+        let taken = is_taken.then(|| Fingerprint::of(entry.reference));
         taken.into_iter().chain([of_name(entry.reference, entry.details.created)])
     })
 }

@@ -680,8 +680,7 @@ fn a_paid_transaction_keeps_its_status_in_a_halt() {
 }
 
 #[test]
-#[should_panic(expected = "both have paid")]
-fn known_limit_a_dated_transfer_under_the_short_bic_of_an_old_transaction_is_refused() {
+fn a_dated_transfer_under_the_short_bic_of_an_old_transaction_is_refused() {
     let (sandbox, net, gateway, _) = with_dated_bank();
     assert_eq!(statuses(&gateway, &by_txid()), "ACSC");
     wait_blocks(&net, 0, 45);

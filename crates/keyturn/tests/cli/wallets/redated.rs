@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use keyturn::commands::block_on;
 use keyturn::localnet::Localnet;
 use keyturn_api::ErrorCode;
-use keyturn_chain::{Action, Amount, Details};
-use keyturn_client::{Client, Error, Paid, Payment, Payments, ReferenceText, Wallet};
+use keyturn_chain::{Action, Amount, Details, format_time};
+use keyturn_client::{Answer, Client, Error, Paid, Payment, Payments, ReferenceText, Wallet};
 use keyturn_payments::period::now_ms;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -56,6 +56,35 @@ fn a_dated_retry_with_another_time_never_pays_from_the_command_line() {
         move_to_a_new_machine(&sandbox);
     }
     sandbox.ok(&transfer(&sandbox, "B"));
+    assert_eq!(balance(&sandbox), 998);
+}
+
+#[test]
+fn each_of_two_payments_under_one_reference_keeps_its_answer() {
+    let (sandbox, net) = with_dated_bank(40);
+    let first = transfer(&sandbox, "A");
+    let first_id = sandbox.ok(&first)["id"].take();
+    wait_blocks(&net, 0, 45);
+    // It is signed with no look at the index, as release 0.4.0 does.
+    let (light, to) = (sandbox.light(&net), orders(&sandbox)("", 1)["to"].take());
+    let (created, receiver) = (now_ms(), to.as_str().unwrap().parse().unwrap());
+    let second = Payment {
+        reference: "A".parse::<ReferenceText>().unwrap().reference(),
+        action: Action::Pay { receiver, amount: Amount(1) },
+        details: Details { created: Some(created), ..Details::NONE },
+    };
+    let sent = block_on(async {
+        let payer = Wallet::open(&sandbox.path("bank"))?.payer(&light).await?;
+        let order = second.order(payer.account, light.last_valid(light.height()));
+        let signed = payer.sign(light.network(), vec![order]).await?.remove(0);
+        let client = Client::start(light);
+        Ok(client.submit(signed, None).answer().await)
+    });
+    let Answer::Committed(receipt) = sent.unwrap() else { panic!("the chain takes it") };
+    let payment = first.rsplit_once(' ').unwrap().0;
+    let again = sandbox.ok(&format!("{payment} {}", format_time(created)));
+    assert_eq!(again["id"], receipt.transfer.order.id().to_string());
+    assert_eq!(sandbox.ok(&first)["id"], first_id);
     assert_eq!(balance(&sandbox), 998);
 }
 
