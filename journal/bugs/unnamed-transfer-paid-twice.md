@@ -19,3 +19,19 @@ The run reads the account's orders from before protocol version 5, as one with a
 A tester of payments found that the first version called an expired hold made, and that after the raise its note blocked `--again`.
 
 **Tests.** `a_hold_with_no_reference_is_made_again_only_once_it_has_ended_unpaid`, `a_transfer_with_no_reference_is_paid_once_though_no_note_of_it_is_left`.
+
+## Two runs that both report the payment
+
+A run takes a receipt for its own only if that is of the very order that it signed. Runs on different machines differ only in a random remainder of the last valid height, which is one of 76 with the default window.
+If they draw the same, they sign the same bytes, and each sees just what it would see alone. So only more randomness in the order can tell them apart.
+
+| Where it could go | Verdict |
+|---|---|
+| A random memo | Tried. No pair of 40 then reported one payment twice. But the retry under the printed reference got `conflict` for a payment that was made, which invites a second one. The command could learn to ignore that memo, but gateways and clients of 0.4.0 cannot. Nor does it help before version 5, or beside the user's own memo |
+| The signature | Ed25519 has no randomness, and receipts have no signatures from version 3 |
+| A far last valid height | A payment in doubt would stay so for days |
+| A first order that locks the payment | It costs a block and a rejected entry each time, and nobody can tell a dead holder of the lock from a slow one |
+
+The fix stays, since the old bug paid twice. This one pays once, and both runs print the same id.
+
+**Expected to fail:** `known_limit_of_two_equal_runs_on_different_machines_only_one_reports_the_payment`.

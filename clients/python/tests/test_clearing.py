@@ -11,6 +11,7 @@ import httpx
 import pytest
 
 from keyturn import (
+    Client,
     Conflict,
     Draft,
     Invalid,
@@ -28,7 +29,7 @@ from keyturn import (
 from keyturn.assets import AssetsProof
 from keyturn.bodies import Body
 from keyturn.encoding import decode, decode_frames, encode
-from local_network import Gone, Meddler
+from local_network import Counter, Gone, Meddler, without_index
 from test_payments import wait_for
 
 VERSION = 5
@@ -128,7 +129,6 @@ def test_an_issuer_funds_suspends_and_redeems(network, client, issuer, dollars, 
         deceived.assets()
 
 
-@pytest.mark.usefixtures("no_index")
 def test_a_hold_ends_once_and_only_its_acceptance_verifies_as_paid(network, client, bank, tmp_path):
     shop = Wallet.create(tmp_path / "shop", "classical", dated=True)
     client.open(bank, shop.directory, 1, "OPEN")
@@ -175,7 +175,8 @@ def test_a_hold_ends_once_and_only_its_acceptance_verifies_as_paid(network, clie
     back = client.hold(shop, bank.account, 1, "D", created=datetime.now(UTC), seconds=600)
     assert client.decline_hold(bank, back.order.id).state == "declined"
     wait_for(client, back.height + client.genesis.window_blocks + 1)
-    twin = client.hold(shop, bank.account, 1, "D", created=datetime.now(UTC), seconds=600)
+    with without_index():
+        twin = client.hold(shop, bank.account, 1, "D", created=datetime.now(UTC), seconds=600)
     assert client.accept_hold(bank, back.order.id).state == "declined"
     assert client.hold_state(twin.order.id).state == "held"
 
@@ -596,3 +597,27 @@ def test_a_look_up_and_a_repeated_draft_give_the_end_of_a_hold(
     end = getattr(client, ending)(shop, held.order.id).end
     assert client.look_up(bank.account, "H") == [end]
     assert client.submit_draft(draft) == [end]
+
+
+def test_a_look_up_does_not_call_a_paid_hold_held_where_its_block_is_pruned(
+    network, client, bank, tmp_path
+):
+    class Pruning(Gone):
+        def handle_request(self, request):
+            _, name, path = request.url.path.split("/", 2)
+            request.url = request.url.copy_with(path=f"/{path}")
+            through = Gone if name == "pruned" else Counter
+            return through.handle_request(self, request)
+
+    def look_up(*names):
+        nodes = [f"{network.urls[0]}/{name}" for name in names]
+        with Client(network.genesis, nodes, transport=Pruning(receipts=True), timeout_s=120) as it:
+            return it.look_up(bank.account, "A")
+
+    shop = network.fund(tmp_path / "shop")
+    hold = client.hold(bank, shop.account, 5, "A", seconds=3600).order.id
+    assert [it.outcome.hold for it in look_up("pruned")] == [Unpaid.HELD]
+    end = client.accept_hold(shop, hold).end
+    assert look_up("pruned", "full") == [end]
+    with pytest.raises(NodeError, match="pruned"):
+        look_up("pruned")

@@ -131,11 +131,11 @@ class ClearingCalls(ABC):
                 return now.end.as_earlier()
         return held
 
-    def _end_of(self, outcome: object) -> VerifiedReceipt | None:
-        """The receipt that ended the hold, if `outcome` made one and it has ended."""
-        if not isinstance(outcome, VerifiedReceipt) or outcome.hold is not Unpaid.HELD:
+    def _end_of(self, made: object) -> VerifiedReceipt | None:
+        """The receipt that ended the hold, if `made` is the outcome that made one and it has ended."""
+        if not isinstance(made, VerifiedReceipt | LogEntry) or made.outcome.hold is not Unpaid.HELD:
             return None
-        end = self.hold_state(outcome.order.id).end
+        end = self.hold_state(made.transfer if isinstance(made, LogEntry) else made.order.id).end
         return end.as_earlier() if end else None
 
     def _is_same_hold(

@@ -165,7 +165,7 @@ class Client(TermsCalls):
         """Every outcome that the sender's reference has had, oldest first.
 
         Those before the height `since` may be left out. One whose block is pruned is a `LogEntry`.
-        A hold that has ended is given as the receipt of its end.
+        A hold that has ended is given as the receipt of its end, which needs its blocks.
         """
         name, search = Intent.in_all_spellings(Cancel(), reference), self._search(sender, since)
         outcomes = search.every_outcome(self._queries.account(account_of(sender)), name, since)

@@ -214,7 +214,7 @@ impl Submit {
             return self.source.run("a receipt", async |light| {
                 let paid = document.send_one(&light, act.clone(), transfers).await?;
                 if let (Some(own), Paid::Before(first)) = (own, &paid) {
-                    implied::require_own(own, first)?;
+                    implied::require_own_hold(&light, own, first).await?;
                 }
                 report_paid(&light, act.order(document.sender, Height::GENESIS), paid, None).await
             });

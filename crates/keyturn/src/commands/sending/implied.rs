@@ -4,7 +4,7 @@
 use keyturn_chain::{
     AccountId, Action, Details, Height, Order, Outcome, Reference, TransferId, encode,
 };
-use keyturn_client::{Light, Paid, Payment, Payments, Record, Search};
+use keyturn_client::{HoldState, Light, Paid, Payment, Payments, Record, Search};
 use keyturn_crypto::Hash;
 
 use crate::failure::{Result, failure};
@@ -61,6 +61,18 @@ pub fn require_own(own: TransferId, first: &Record) -> Result<()> {
         return Ok(());
     }
     Err(failure("duplicate", made_before(first)))
+}
+
+/// As [`require_own`], for a draft that may be of a hold.
+pub async fn require_own_hold(light: &Light, own: TransferId, first: &Record) -> Result<()> {
+    if first.id != own
+        && let Some(end) = light.end_of(first).await?.filter(|it| it.outcome != Outcome::Settled)
+    {
+        let (id, state) = (first.id, HoldState::Ended(end).name());
+        let cause = format!("the equal hold {id} has this draft's reference, and is {state}");
+        return Err(failure("conflict", format!("{cause}. Draft it again")));
+    }
+    require_own(own, first)
 }
 
 fn made_before(first: &Record) -> String {
