@@ -12,7 +12,7 @@ Stopping at every pruned page was simpler, but a monthly payroll could then neve
 
 A tester of this fix found two more faults. A page needs the account's last two blocks, and not one as assumed, so a begun file still stopped at a node that prunes. The page now goes on from the hash in the last whole block.
 And an edited row that was all of the file's first run lies before the first outcome that the file still has. The check now reaches back as far as the file of `--results` does, and a run that it stops leaves that file as it is.
-With no such file, nothing tells that run from last month's.
+With no such file, [the machine's notes](first-run-was-forgotten.md) tell that run from last month's.
 
 **Costs.** A begun file reads the statement up to the tip. It needs `--allow-duplicates` if an open row's receiver has had that amount from this account since, or if the run's blocks are pruned.
 
@@ -21,4 +21,4 @@ Comparing receivers and amounts with all history would stop every monthly payrol
 
 **Tests.** Those of `crates/keyturn/tests/cli/wallets/duplicates.rs`.
 
-**Expected to fail:** `known_limit_an_edited_row_that_was_all_of_a_files_first_run_is_found_with_no_results`, `known_limit_a_reference_finds_what_release_0_3_paid_with_any_number_of_separators` and `known_limit_a_trimmed_reference_finds_what_release_0_1_paid_with_any_padding`.
+**Expected to fail:** `known_limit_a_reference_finds_what_release_0_3_paid_with_any_number_of_separators` and `known_limit_a_trimmed_reference_finds_what_release_0_1_paid_with_any_padding`.

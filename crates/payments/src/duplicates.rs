@@ -7,6 +7,7 @@ use itertools::Itertools;
 use keyturn_chain::{AccountId, Entry, Height, Outcome, Reference, Role};
 use keyturn_client::{Error, Fate, Light, Result};
 
+use crate::begun::Begun;
 use crate::{Notice, Notify, Payroll};
 
 /// The run that paid a file's first outcome may have paid other rows this many blocks before.
@@ -24,9 +25,20 @@ pub(crate) async fn find(
     let made =
         || fates.iter().filter_map(|it| if let Fate::Made(it) = it { Some(it) } else { None });
     let (first, mut found) = (made().map(|it| it.proved_height()).min(), BTreeMap::new());
-    let first = first.or(payroll.begun.map(Some));
-    let Some(first) = first.filter(|_| fates.iter().any(Fate::is_open)) else { return Ok(found) };
-    let first = payroll.begun.into_iter().fold(first.ok_or(Error::NoStatement)?, Height::min);
+    let unsent = fates.iter().positions(Fate::is_open).map(|at| payroll.payments[at].reference);
+    let (unsent, notes) = (Vec::from_iter(unsent), Begun::of(light, sender));
+    if unsent.is_empty() {
+        return Ok(found);
+    }
+    let rows = payroll.payments.iter().map(|it| it.reference);
+    let noted = notes.as_ref().and_then(|it| it.height(rows));
+    if let (Some(notes), Some(Some(first))) = (notes, first) {
+        // A machine that cannot write its state still pays.
+        drop(notes.note(&unsent, first));
+    }
+    let begun = payroll.begun.into_iter().chain(noted).min();
+    let Some(first) = first.or(begun.map(Some)) else { return Ok(found) };
+    let first = begun.into_iter().fold(first.ok_or(Error::NoStatement)?, Height::min);
     let runs: HashSet<_> = made().map(|it| it.id.last_valid()).collect();
     let open = fates.iter().positions(Fate::is_open);
     let open = open.into_group_map_by(|&at| (payroll.rows[at].to, payroll.rows[at].amount.0));

@@ -6,6 +6,7 @@
 //! - [`drafts`] carry payments to signers that have no network, or that share an account.
 //! - [`terms`] are payments among several accounts that settle together.
 
+mod begun;
 pub mod csv;
 pub mod drafts;
 mod duplicates;

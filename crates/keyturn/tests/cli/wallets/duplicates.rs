@@ -147,7 +147,7 @@ fn results_show_an_edited_row_though_no_other_row_is_paid() {
 }
 
 /// Pays one row, later a second, and then runs the file twice with the first reference edited.
-fn edit_the_first_run(options: &str) {
+fn edit_the_first_run(options: &str, before_the_edit: fn(&Sandbox)) {
     let (sandbox, net) = with_bank(&short_window(1));
     let pay = format!("{PAY} {options}");
     write_rows(&sandbox, &["PAY-A,1"]);
@@ -155,19 +155,28 @@ fn edit_the_first_run(options: &str) {
     wait_blocks(&net, 0, 25);
     write_rows(&sandbox, &["PAY-A,1", "PAY-B,2"]);
     sandbox.ok(&pay);
+    before_the_edit(&sandbox);
     write_rows(&sandbox, &["Pay A,1", "PAY-B,2"]);
     (0..2).for_each(|_| drop(sandbox.run(&pay)));
     assert_eq!(balance(&sandbox), 997, "it is paid again");
+    // The next month's file is a new one.
+    write_rows(&sandbox, &["NEXT-A,1", "NEXT-B,2"]);
+    sandbox.ok(PAY);
 }
 
 #[test]
 fn its_results_show_an_edited_row_that_was_all_of_a_files_first_run() {
-    edit_the_first_run("--results out.csv");
+    edit_the_first_run("--results out.csv", Sandbox::forget_anchors);
+}
+
+#[test]
+fn an_edited_row_that_was_all_of_a_files_first_run_is_found_with_no_results() {
+    edit_the_first_run("", |_| ());
 }
 
 /// On the chain, that run looks like last month's file.
 #[test]
 #[should_panic(expected = "it is paid again")]
-fn known_limit_an_edited_row_that_was_all_of_a_files_first_run_is_found_with_no_results() {
-    edit_the_first_run("");
+fn known_limit_an_edited_row_that_was_all_of_a_files_first_run_is_found_on_a_new_machine() {
+    edit_the_first_run("", Sandbox::forget_anchors);
 }

@@ -4,6 +4,7 @@ use keyturn::localnet::{Init, Localnet};
 use keyturn_api::ErrorCode;
 use keyturn_chain::{Action, Amount};
 use keyturn_client::{Client, Light, Options, Paid, Payment, ReferenceText, Teller, Wallet};
+use serde_json::Value;
 
 use super::sent_record::{pay, prune};
 use super::{balance, shell, with_bank};
@@ -125,16 +126,30 @@ fn rows_that_a_long_draft_has_paid_are_known_with_no_receipt_or_else_named() {
     assert!(sandbox.fails("pruned", &pay).contains("reference of payment 1,"));
 }
 
-#[test]
-fn a_draft_from_a_wallets_account_file_uses_the_record_beside_it() {
+/// Drafts a partly paid file with `options`, at a node that has pruned the paid row.
+fn draft_the_rest(options: &str) -> Value {
     let (sandbox, net) = with_bank(&version_4(quick(1)));
     write_payments(&sandbox, 1);
     sandbox.ok("pay day.csv --from bank");
     write_payments(&sandbox, 2);
     let gone = Relay::new(api(&net, 0), crate::relay::HISTORY, Fault::Refuse(ErrorCode::Pruned));
-    // Once another block has come, the search for edited rows needs a statement, which this relay refuses.
-    let draft = "payment draft day.csv --from bank/account.json --out draft --allow-duplicates";
-    assert_eq!(sandbox.ok(&format!("{draft} --node {}", gone.url))["earlier"], 1);
+    wait_blocks(&net, 0, 1);
+    let draft = "payment draft day.csv --from bank/account.json --out draft";
+    sandbox.run(&format!("{draft} {options} --node {}", gone.url)).1
+}
+
+#[test]
+fn a_draft_from_a_wallets_account_file_uses_the_record_beside_it() {
+    let drafted = draft_the_rest("--allow-duplicates");
+    assert_eq!(drafted["earlier"], 1, "{drafted}");
+}
+
+/// Only blocks and statements have the receivers and amounts that show an edited row.
+#[test]
+#[should_panic(expected = "give --allow-duplicates")]
+fn known_limit_a_partly_paid_file_is_finished_at_a_node_that_has_pruned_its_blocks() {
+    let drafted = draft_the_rest("");
+    assert_eq!(drafted["earlier"], 1, "{drafted}");
 }
 
 fn without_history(net: &Localnet) -> Relay {

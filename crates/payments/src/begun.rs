@@ -1,0 +1,46 @@
+//! This machine's notes of when files were begun. Once the rows of a file's first run are edited, the
+//! chain no longer ties that run to the file (journal/bugs/first-run-was-forgotten.md).
+//!
+//! A note is an empty file, named by a row's reference and the height of its file's first outcome.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+
+use keyturn_chain::{AccountId, Height, Reference};
+use keyturn_client::Light;
+use keyturn_files::files;
+
+/// A run notes this many of its rows. One that is left as it was is enough.
+const NOTED_ROWS: usize = 8;
+
+pub(crate) struct Begun(PathBuf);
+
+impl Begun {
+    /// `None` if this machine keeps no state.
+    pub fn of(light: &Light, sender: AccountId) -> Option<Self> {
+        Some(Self(light.state_dir("begun")?.join(sender.to_string())))
+    }
+
+    /// The lowest height that is noted for any of `rows`.
+    pub fn height(&self, rows: impl Iterator<Item = Reference>) -> Option<Height> {
+        let note = |entry: fs::DirEntry| {
+            let name = entry.file_name();
+            let (row, height) = name.to_str()?.split_once('-')?;
+            Some((row.parse::<Reference>().ok()?, Height(height.parse().ok()?)))
+        };
+        let notes = Vec::from_iter(fs::read_dir(&self.0).ok()?.flatten().filter_map(note));
+        let rows = HashSet::<Reference>::from_iter(rows);
+        notes.into_iter().filter(|(row, _)| rows.contains(row)).map(|(_, height)| height).min()
+    }
+
+    /// Notes that the `open` rows are of a file that had an outcome at `first`.
+    pub fn note(&self, open: &[Reference], first: Height) -> io::Result<()> {
+        files::create_directory(&self.0, 0o700)?;
+        for row in open.iter().step_by(open.len().div_ceil(NOTED_ROWS).max(1)) {
+            File::create(self.0.join(format!("{row}-{}", first.0)))?;
+        }
+        File::open(&self.0)?.sync_all()
+    }
+}

@@ -1,0 +1,18 @@
+# A file's first run was forgotten once its rows were edited
+
+**Found by** a tester of [the check for edited references](check-for-edited-references-was-off.md). A file paid row A, and later a new row B. Then A's reference was edited, and `pay` with no `--results` paid it again.
+
+**Cause.** The check reads the statement from the first outcome that the file still has. That was B's.
+
+**Fix.** A run that finds paid and open rows notes the first outcome's height under up to eight of the open rows' references, in the machine's state directory. A later file with one of those is checked from that height.
+Only the run's own first outcome is noted, and never an older note. Otherwise a file that drops old rows and gains new ones would be checked from its first day for ever.
+
+**Cost.** Such a rolling file is checked over up to twice its span. So it needs `--allow-duplicates` if a new row repeats the receiver and amount of one that it dropped in that time, or if those blocks are pruned. Each resumed run leaves up to eight empty files.
+
+**Test.** `an_edited_row_that_was_all_of_a_files_first_run_is_found_with_no_results`.
+
+**Left, with no fix.** A machine with neither the notes nor the results sees only the file and the chain. Let A be last month's salary, and let this month's file hold B and the next salary. If its run is killed after B, the file and the chain are just as above,
+and the row must be paid. `known_limit_an_edited_row_that_was_all_of_a_files_first_run_is_found_on_a_new_machine` shows it.
+
+**A partly paid file also stops at nodes that have pruned its blocks.** Only blocks and statements have receivers and amounts. The log has ids, but is read by reference, and the edited reference is what is unknown. Going on unchecked paid rows twice.
+`known_limit_a_partly_paid_file_is_finished_at_a_node_that_has_pruned_its_blocks` is the strict form of a test that had been given `--allow-duplicates`.
