@@ -19,4 +19,4 @@ rewrite the file that names the account.
 joint accounts that the wallet already holds, and now says so.
 
 **Left, with no fix.** A copy of the public file is used on *another* network. Its bytes and that network are the same whether or not the wallet has been rekeyed, so no check can tell.
-Asking for a holder's signature would not help, since a thief has the old keys too. `known_limit_keys_that_were_replaced_on_another_network_get_no_account` shows it.
+Asking for a holder's signature would not help, since a thief has the old keys too. `known_limit_a_copy_from_before_a_rekey_on_another_network_gets_no_account` shows it.

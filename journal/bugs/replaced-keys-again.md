@@ -19,7 +19,7 @@ Safety comes first. In that case, those tests now take this refusal, and ask for
 **Test.** In both clients, `a_holder_who_rekeys_while_the_change_waits_is_not_installed` and `no_account_is_given_a_holder_whom_…`.
 Also `test_one_node_of_two_does_not_hide_a_rekey_while_the_other_is_away`, `one_node_of_two_does_not_hide_a_rekey_while_the_other_restarts` and `an_opening_is_repeated_after_its_wallet_has_rekeyed`.
 
-A node whose `/v1/status` is silent counts as down, since a denial is heard only once that has named the network. `test_known_limit_a_node_with_no_status_does_not_keep_a_new_holder_out` shows it.
-Counting such a denial anyway has not been tried.
+In Python, a node whose `/v1/status` failed counted as down, since a denial was heard only once that had named the network. Such a denial now counts as the second, as in Rust. The first must still name the network.
+The test is `test_a_node_with_no_status_does_not_keep_a_new_holder_out`.
 
 **Expected to fail:** `test_known_limit_a_new_holder_is_taken_though_one_of_two_nodes_is_down`, `test_known_limit_a_silent_node_does_not_keep_a_new_holder_out`.

@@ -24,6 +24,5 @@ The next try compared whole sets of keys, and so passed one key of a replaced hy
 
 **What is left.** A copy of `account.json` from before the rekey still passes on another network
 (`known_limit_a_copy_from_before_a_rekey_on_another_network_gets_no_account`). Naming the network in the file does not close that: wallets are made with no
-network, and those of a genesis before there is one. The chain also shows only that an account has left its *first* keys. So keys that had no account of
-their own, and held another for a while, pass if someone names them again in a draft
-(`test_known_limit_keys_that_held_an_account_for_a_while_do_not_get_it_back`).
+network, and those of a genesis before there is one. The copy's bytes and the second network are the same whether or not the wallet was rekeyed on the first, so no check can tell.
+Keys that had no account of their own, and held another for a while, [are now found in its statement](former-holder-came-back.md).

@@ -140,16 +140,39 @@ def test_a_rekey_leaves_a_moment_for_the_backup_unless_its_caller_declines(clien
     assert client.rekey(bank, signer, "REKEY", without_backup=True).settled
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True)
-def test_known_limit_keys_that_held_an_account_for_a_while_do_not_get_it_back(
-    client, bank, tmp_path
-):
+def handed_on_twice(client, bank, tmp_path):
+    """The wallets that have held `bank` after its own, and have no accounts."""
     first, second = (Wallet.create(tmp_path / name, "classical") for name in ("first", "second"))
     for old, new in ((bank, first), (first, second)):
         draft = client.draft_rekey(bank, new.keys)
         client.submit_draft(draft.sign(new, client.genesis).sign(old, client.genesis))
-    with pytest.raises(KeyFileError, match="replace"):
-        client.draft_rekey(bank, first.keys)
+    return first, second
+
+
+def test_keys_that_held_an_account_for_a_while_do_not_get_it_back(network, client, bank, tmp_path):
+    def drafts(new):
+        words = ("--from", bank.directory, "--new-keys", new.directory, "--out", tmp_path / "out")
+        return [partial(client.draft_rekey, bank, new.keys), ("payment", "draft", *words)]
+
+    first, second = handed_on_twice(client, bank, tmp_path)
+    third = Wallet.create(tmp_path / "third", "classical")
+    with_first, with_second = (
+        Wallet.create_joint(tmp_path / f"with-{at}", 1, [it.keys, third.keys])
+        for at, it in enumerate((first, second))
+    )
+    assert unrefused(network, [*drafts(first), *drafts(with_first)]) == []
+    call, words = drafts(with_second)
+    assert call().rekey
+    network.run(*words)
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True)
+def test_known_limit_keys_that_held_an_account_in_pruned_blocks_do_not_get_it_back(
+    network, client, bank, tmp_path
+):
+    first, _ = handed_on_twice(client, bank, tmp_path)
+    with network.client(transport=Gone()) as pruning, pytest.raises(KeyFileError, match="replace"):
+        pruning.draft_rekey(bank, first.keys)
 
 
 def test_an_account_of_a_further_asset_signs_with_the_wallet_that_it_was_given(

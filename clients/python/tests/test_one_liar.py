@@ -411,8 +411,7 @@ def test_known_limit_a_silent_node_does_not_keep_a_new_holder_out(network, bank,
         network.run("payment", "draft", *draft, "--timeout=50", "--node", nodes)
 
 
-@pytest.mark.xfail(raises=NodeError, strict=True)
-def test_known_limit_a_node_with_no_status_does_not_keep_a_new_holder_out(network, bank, tmp_path):
+def test_a_node_with_no_status_does_not_keep_a_new_holder_out(network, bank, tmp_path):
     with Spoiler(network.urls[0]) as silent:
         silent.route, silent.fault = "GET /v1/status", "gateway"
         with Client(network.genesis, [silent.url, network.urls[0]], timeout_s=60) as client:

@@ -8,7 +8,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use itertools::{Itertools, iproduct};
 use keyturn_api::ErrorCode;
 use keyturn_chain::{
-    Account, AccountId, AccountKind, Action, AssetCode, Format, Height, Reference, Rekeying,
+    Account, AccountId, AccountKind, Action, AssetCode, Format, Height, Outcome, Reference,
+    Rekeying, Role,
 };
 use keyturn_crypto::{Hash, KeyError, Keyring, Keys, Owner, Rule, SecretKey, Signer, Suite};
 use keyturn_files::{FileError, KeyDir, Purpose, files, holds_keys, parse_key_name};
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Duration, Instant, sleep};
 
 use crate::light::off_thread;
-use crate::{EarlierOrders, Error, Light, Payer, Result, Search, Signed};
+use crate::{EarlierOrders, Error, Light, Notice, Payer, Result, Search, Signed};
 
 const ACCOUNT_FILE: &str = "account.json";
 /// An empty file. It shows that the wallet has made later keys, also if those are in a token.
@@ -26,6 +27,8 @@ const NEW_WALLET: &str = "Replaced keys get no new power: make a new wallet, and
 pub const RESTART: Duration = Duration::from_secs(10);
 /// Those of eight holders and their joint account, of both kinds, in four assets.
 const ACCOUNTS_AT_ONCE: usize = 72;
+/// The longest statement that is searched for former holders.
+const MOST_ENTRIES: u64 = 100_000;
 const RESTORE: &str = "If it is damaged, restore it from a backup";
 
 /// The public file `account.json`: all that someone needs to open the account or to pay it.
@@ -322,15 +325,11 @@ impl Payer {
 /// Refuses an `owner` with a holder whom its own account, or that of `owner`, has since replaced. A copy
 /// of `account.json` does not show that, and the keys may have been replaced since they were stolen.
 pub async fn require_unreplaced(light: &Light, owner: &Owner) -> Result<()> {
-    let check = async |(first, kind, asset): (Owner, AccountKind, Option<AssetCode>)| {
-        let id = AccountId::in_asset(asset, kind, &first);
+    let check = async |(first, id): (Owner, AccountId)| {
         let keeps_all = |now: &Owner| first.holders().iter().all(|it| now.holders().contains(it));
         match patiently(light, id).await {
             Ok((account, _)) if keeps_all(&account.keys) => Ok(()),
-            Ok(_) => {
-                let cause = format!("the account {id} has replaced these keys. {NEW_WALLET}");
-                Err(FileError::at(Path::new(ACCOUNT_FILE))(cause).into())
-            }
+            Ok(_) => Err(replaced_by(id)),
             // A holder needs no account of its own.
             Err(error) if error.api_code() == Some(ErrorCode::NotFound) => Ok(()),
             Err(error) => Err(error),
@@ -338,14 +337,71 @@ pub async fn require_unreplaced(light: &Light, owner: &Owner) -> Result<()> {
     };
     let joint = owner.sole().is_none().then(|| owner.clone());
     let holders = owner.holders().iter().cloned().map(Owner::from);
-    let kinds = [AccountKind::Lasting, AccountKind::Dated];
-    let codes =
-        light.assets().await?.into_iter().skip(1).map(|it| it.terms.map(|terms| terms.code));
-    let accounts = Vec::from_iter(iproduct!(holders.chain(joint), kinds, codes.chain([None])));
+    let accounts = light.accounts_of(holders.chain(joint)).await?;
     stream::iter(accounts).map(Ok).try_for_each_concurrent(ACCOUNTS_AT_ONCE, check).await
 }
 
 impl Light {
+    /// Every account that each of `owners` can have opened on this network.
+    async fn accounts_of(
+        &self,
+        owners: impl Iterator<Item = Owner>,
+    ) -> Result<Vec<(Owner, AccountId)>> {
+        let kinds = [AccountKind::Lasting, AccountKind::Dated];
+        let codes =
+            self.assets().await?.into_iter().skip(1).map(|it| it.terms.map(|terms| terms.code));
+        let account = |(owner, kind, asset)| {
+            let id = AccountId::in_asset(asset, kind, &owner);
+            (owner, id)
+        };
+        Ok(iproduct!(owners, kinds, codes.chain([None])).map(account).collect())
+    }
+
+    /// Refuses to give `account` back to a holder that it has replaced. Only its statement shows those,
+    /// and stolen keys must be removable without that. So a long or pruned one only brings a warning.
+    pub async fn require_no_former_holder(&self, account: &Account, new: &Owner) -> Result<()> {
+        let id = account.posting.account;
+        let firsts = self.accounts_of([account.keys.clone()].into_iter()).await?;
+        if firsts.iter().any(|(_, first)| *first == id) {
+            return Ok(());
+        }
+        let former = match self.owners(account).await {
+            Err(error) if error.is_pruned() => None,
+            owners => owners?,
+        };
+        let Some(former) = former else {
+            let doubt = "the statement is too long or pruned to show former holders, so see that \
+                         the new keys are none of those";
+            self.notify(Notice::Warning(doubt.to_owned()));
+            return Ok(());
+        };
+        let is_back = |it| new.holders().contains(it) && !account.keys.holders().contains(it);
+        if former.iter().flat_map(Owner::holders).any(is_back) {
+            return Err(replaced_by(id));
+        }
+        Ok(())
+    }
+
+    /// All that orders have given `account`. `None` if its statement is too long to read.
+    async fn owners(&self, account: &Account) -> Result<Option<Vec<Owner>>> {
+        if account.posting.entries > MOST_ENTRIES {
+            return Ok(None);
+        }
+        let (id, mut owners) = (account.posting.account, Vec::new());
+        let entries = self.statement(id, Height::GENESIS, self.height()).await?.entries;
+        // The first entry is its opening, unless it is in the genesis.
+        for (place, entry) in entries.iter().enumerate() {
+            if entry.outcome == Outcome::Settled && (place == 0 || entry.role == Role::Rekeyer) {
+                match self.receipt(entry.transfer).await?.transfer.order.action {
+                    Action::Rekey { keys, .. } | Action::Claim { keys, .. } => owners.push(keys),
+                    Action::Open { keys, .. } if entry.role != Role::Opener => owners.push(keys),
+                    _ => {}
+                }
+            }
+        }
+        Ok(Some(owners))
+    }
+
     /// As [`require_unreplaced`], for the opening of `account` with `keys`.
     pub async fn require_fit_to_open(&self, account: AccountId, keys: &Owner) -> Result<()> {
         // Sole keys that were replaced on this network have their account already.
@@ -358,6 +414,11 @@ impl Light {
             checked => checked,
         }
     }
+}
+
+fn replaced_by(id: AccountId) -> Error {
+    let cause = format!("the account {id} has replaced these keys. {NEW_WALLET}");
+    FileError::at(Path::new(ACCOUNT_FILE))(cause).into()
 }
 
 /// The account `id`. One node of two is not believed on its absence, and the other gets time to

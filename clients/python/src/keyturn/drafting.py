@@ -19,7 +19,7 @@ from .owners import Joint, Owner, strength_of
 from .queries import Queries
 from .reader import Account, Reader, VerifiedReceipt
 from .receivers import require_covered, require_known
-from .replaced import check_new_power, check_unreplaced
+from .replaced import check_new_power, check_no_former_holder, check_unreplaced
 from .searching import Search, require_awake
 from .sent_history import fetch_history, fetch_proved_state, fresh_reference
 from .signer import check_can_receive
@@ -123,6 +123,7 @@ def draft_rekey(
 ) -> Draft:
     account = queries.account(sender)
     check_unreplaced(queries, account, keys)
+    check_no_former_holder(queries, account, keys)
     version = queries.trust.committee.version
     check_can_receive(keys, version)
     require(version >= 4 or not isinstance(keys, Joint), _needs_version_4("a joint account"))

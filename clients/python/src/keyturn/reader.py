@@ -193,13 +193,17 @@ class Reader:
         return Account.of(*self.account_proof(account, stale))
 
     def account_proof(
-        self, account: bytes, stale: bool = False
+        self, account: bytes, stale: bool = False, on_denial: Callable[[], None] = lambda: None
     ) -> tuple[AccountProof, Header, bool]:
-        """With its trusted header, and whether it can be frozen and the node calls it so."""
+        """With its trusted header, and whether it can be frozen and the node calls it so.
+
+        `on_denial` learns of a `not_found` also if the node then fails to name its network.
+        """
         try:
             answer = _get_state(self.node.get, f"/v1/accounts/{account.hex()}?", stale)
         except NodeError as error:
             if error.code == "not_found":
+                on_denial()
                 self._check_network()
             # That refusal would win a tie with another node's `not_found`.
             require(error.code != "pruned", "no node prunes its state")

@@ -1,12 +1,14 @@
 """Keys that a rekey has replaced get no new power, since they may have been stolen."""
 
+import logging
 import time
 from collections.abc import Iterator, Sequence
+from functools import partial
 from itertools import chain, product
 
 from .accounts import Role
 from .deadline import Deadline
-from .errors import Invalid, KeyFileError, NodeError, Timeout
+from .errors import Invalid, KeyFileError, NodeError, Timeout, unless_refused
 from .keys import PublicKey
 from .owners import Identity, Joint, Owner
 from .parallel import for_each
@@ -14,6 +16,11 @@ from .queries import Queries
 from .reader import Account, Reader, VerifiedReceipt
 from .refusals import LASTING_CODES, RESTART_S
 from .transfers import Action, Claim, Open, Rekey
+
+# The longest statement that is searched for former holders.
+_MOST_ENTRIES = 100_000
+
+_log = logging.getLogger("keyturn")
 
 
 def check_new_power(
@@ -43,13 +50,36 @@ def check_unreplaced(queries: Queries, sender: Account, owner: Owner, is_own: bo
         # A holder needs no account of its own.
         account = (_shown if is_own else _find)(queries, first.account)
         if account and any(holder not in account.keys.holders for holder in first.keys.holders):
-            raise KeyFileError(
-                f"the account {account.id.hex()} has replaced these keys; "
-                "make a new wallet, and name that"
-            )
+            raise _replaced_by(account)
 
     firsts: list[Owner] = [*owner.holders, owner] if isinstance(owner, Joint) else [owner]
     for_each(_identities(queries, sender, firsts), check, queries.deadline())
+
+
+def check_no_former_holder(queries: Queries, account: Account, new: Owner) -> None:
+    """Refuses to give the account back to a holder that it has replaced.
+
+    Only its statement shows those, and stolen keys must be removable without that. So a long or
+    pruned one only brings a warning.
+    """
+    if any(it.account == account.id for it in _identities(queries, account, [account.keys])):
+        return
+    joining = [it for it in new.holders if it not in account.keys.holders]
+    if account.entries <= _MOST_ENTRIES:
+        with unless_refused("pruned"):
+            if any(it in joining for owner in _owners(queries, account) for it in owner.holders):
+                raise _replaced_by(account)
+            return
+    _log.warning(
+        "the statement is too long or pruned to show former holders, so see that the new keys are "
+        "none of those"
+    )
+
+
+def _replaced_by(account: Account) -> KeyFileError:
+    return KeyFileError(
+        f"the account {account.id.hex()} has replaced these keys; make a new wallet, and name that"
+    )
 
 
 def check_never_held(queries: Queries, account: Account, keys: Owner, first: Owner | None) -> None:
@@ -142,11 +172,12 @@ def _find(queries: Queries, account: bytes) -> Account | None:
     deadline, at_least = queries.deadline(), queries.trust.acknowledged_height()
 
     def read(reader: Reader) -> Account:
+        hear = partial(heard.add, reader.node.address.url)
         try:
-            return reader.account(account)
+            return Account.of(*reader.account_proof(account, on_denial=hear))
         except (Invalid, NodeError) as error:
             if isinstance(error, Invalid) or error.code in LASTING_CODES:
-                heard.add(reader.node.address.url)
+                hear()
             raise
 
     while True:

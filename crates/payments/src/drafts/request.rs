@@ -108,6 +108,7 @@ impl Request<'_> {
     async fn new_keys(&self, light: &Light, account: &Account) -> Result<Option<Owner>> {
         let Some(NewKeys { keys, grants }) = &self.new_keys else { return Ok(None) };
         keyturn_client::require_unreplaced(light, keys).await?;
+        light.require_no_former_holder(account, keys).await?;
         if keys.sole().is_none() {
             require(light, Rule::JointAccounts, "an account of several holders")?;
         }
