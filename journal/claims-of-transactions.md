@@ -55,4 +55,4 @@ The command line, the libraries and gateways of 0.4.0 show the claim under the s
 For the others, each look-up and each conflict of both clients would have to follow a claim to another reference, and a receipt would then not match the reference that was asked for. That was not built.
 `known_limit_the_command_line_finds_a_transaction_under_its_short_bic` shows it.
 
-A dated account's claim holds its reference against payments with a `created` for one window. After that, only a gateway refuses such a payment under the short spelling. The fix is for both clients' indexes of names to count a claim as a payment. It has not been tried.
+A dated account's claim holds its reference against payments with a `created` for one window. After that, [the clients' indexes](bugs/dated-payment-passed-a-claim.md) refuse such a payment.

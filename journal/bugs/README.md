@@ -51,9 +51,13 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A damaged frame head in `sealed/` cost the later epochs](damaged-head-hid-later-epochs.md)
 - [A disk fault under accounts' lattice keys left a node with no remedy that works](damaged-key-stops-a-node.md)
 - [A damaged log of references was mended at a megabyte in three seconds](damaged-log-mended-slowly.md)
+- [A dated payment passed the claim of a transaction](dated-payment-passed-a-claim.md)
 - [A dated account's retry with another time paid twice](dated-retry-paid-twice.md)
 - [A failed read cost signatures, or stopped a node](failed-reads-cost-too-much.md)
+- [A file's first run was forgotten once its rows were edited](first-run-was-forgotten.md)
 - [A forked Python child hung in SQLite or in a token's library](forked-child-hung-in-a-library.md)
+- [A former holder got an account back by a new draft](former-holder-came-back.md)
+- [Python called a paid hold held if one node had pruned it](look-up-called-a-pruned-hold-held.md)
 - [One caller could make a gateway take 19 GB](one-caller-filled-a-gateways-memory.md)
 - [One flipped bit in Python's index let a dated retry pay twice](python-index-hid-a-flipped-bit.md)
 - [A gateway that was stopped in an outage lost references that it had read](gateway-lost-its-index-in-an-outage.md)
@@ -67,6 +71,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Results from a longer test network stopped `pay`](old-results-named-a-future-height.md)
 - [A past statement still failed in a halt](past-statement-needed-the-present-state.md)
 - [Python paid a drawn reference twice from a dated account](python-paid-a-drawn-reference-twice.md)
+- [Python refused the exact repeat of a settled dated payment](python-refused-an-exact-repeat.md)
 - [Python's index skipped payments that the node still had](python-skipped-kept-payments.md)
 - [The option for pruned references covered later holes too](allowed-hole-covered-later-payments.md)
 - [An atomic list with a redated member was called pruned](redated-list-was-called-pruned.md)
@@ -76,6 +81,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`restore` misjudged a failing store, and its bodies were pruned too soon](restore-misjudged-a-failing-store.md)
 - [The resend of a paid transaction gets 503 in a halt](resend-gets-no-status-in-a-halt.md)
 - [`restore` called a good last copy useless](restore-refused-unsigned-bodies.md)
+- [The second draft of an expired hold was called made](second-draft-of-an-expired-hold.md)
 - [A signed order was sent though its reference had paid with another time](signed-order-skipped-the-dated-check.md)
 - [A row of dead leaders halts a live quorum](dead-leaders.md)
 - [A report into a dead pipe removed the note of a transfer](dead-reader-forgot-a-transfer.md)

@@ -9,5 +9,8 @@ So it is the same in every run, with or without `--holds`, and works at nodes th
 Lines in the file of `--out` stay as they were, since a run after a crash compares them.
 
 **What remains.** A reader that reads ahead and gives no `--after` can still lose lines. Nothing but that reader knows its place.
+Take two readers that read the same bytes at the same times and then die, one with all lines booked and one with none. The command sees no difference, so it could serve the second only by sending every line since the first at each start.
+Refusing a pipe with no `--after` would stop the readers that book each line before they read on, which release 0.4.0 documents and which lose nothing.
+`known_limit_a_reader_that_reads_ahead_and_keeps_no_cursor_misses_no_payment` shows it.
 
 **Test.** `a_reader_that_reads_ahead_and_dies_misses_no_payment`.

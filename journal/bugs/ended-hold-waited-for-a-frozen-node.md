@@ -12,3 +12,4 @@ A time limit alone would not do for a single hold: if nodes have pruned its bloc
 **Open.** A request for a hold that no other node knows still waits for the frozen node, since that node may have its receipt. A gateway can then answer 504.
 `known_limit_a_silent_node_keeps_nobody_from_learning_that_a_hold_is_unknown` shows the wait.
 The same happens if the other nodes have pruned an ended hold, or the statement that a dated list needs: 503 `pruned` took up to 25 s. That case has no test.
+A shorter wait would end the hang, but a liar's `not_found` would then win whenever the honest node is that slow. We keep the wait, since it gives no wrong answer.

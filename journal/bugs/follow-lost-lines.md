@@ -23,4 +23,4 @@ Holding the cursor one page back would have spared the extra field, but a quiet 
 **Left, with no fix.** A pipe carries no acknowledgement. A reader that reads ahead of its bookings, or dies with the last line of a run with `--once`, still loses what it had taken. So does the reader of a socket with buffers of over 320 KB. `--out FILE` has neither limit.
 
 Take two readers that read the same bytes at the same times, and then die. One has booked them all, and the other none. The command sees no difference, and the second may hold any number of lines for any time.
-So it could miss none only by sending every line since the first at each start, which is to have no cursor. `known_limit_a_reader_that_reads_ahead_and_dies_misses_no_payment` shows it.
+So it could miss none only by sending every line since the first at each start, which is to have no cursor. [A later fix](dead-reader-lost-payments.md) lets the reader say where it is.

@@ -11,6 +11,9 @@ A program that signs orders by itself can still repeat a reference after the win
 version and state that grows without end. `Light::earlier_attempts` gives such a program the height to sign at, and `Client::pay_signed` searches before it sends. `Client::submit` does not, since it is how
 load and resends go out. `known_limit_before_version_5_the_chain_refuses_a_reference_that_is_signed_again_late` shows it.
 
+No fix exists for that. Versions 1 to 4 must execute as they did, and a program that signs for itself passes no client's check. Nor can a later version fill the log with the earlier references.
+The state has only a running hash of those, and every validator would need the blocks, which all may have pruned.
+
 Tests: `a_wallet_whose_orders_are_gone_repeats_none_and_can_still_move_its_money`, `a_transfer_with_no_reference_names_the_one_to_retry_with_whatever_stops_it`.
 
 Cost: a wallet that has forgotten under an earlier release must move to a new account.

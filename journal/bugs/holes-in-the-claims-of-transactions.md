@@ -18,4 +18,4 @@
 
 **Open.** A gateway of 0.4.0 shows the claim's rejection for a transaction that a later one has paid, and [so does the command line](../claims-of-transactions.md#what-remains).
 
-The same tester showed that `payment submit` of a second draft with no reference said that a hold was made, though that had expired. That has nothing to do with claims.
+The same tester showed that `payment submit` of a second draft with no reference said that a hold was made, though that had expired. That has nothing to do with claims, and [is fixed](second-draft-of-an-expired-hold.md).

@@ -19,3 +19,12 @@ They now ask the machine's own index of the account's references, and ask the no
 A new payment whose text 0.4.0 has paid in quotes for something else now gets `conflict` at a gateway, as it does from a wallet.
 
 **Test.** `a_gateway_finds_what_an_earlier_release_paid_in_quotes_under_version_5`.
+
+## Still open: a liar can hide the quoted payment
+
+A reader of the promises saw that nothing proves the log to lack the quoted spelling. The other nodes get 5 s after the first answer, so a liar beside a silent honest node has the payment made again.
+
+We tried demanding the proof of the statement before each such payment. That closed the hole, but a wallet then could not pay at nodes that have pruned its orders, and `a_wallet_that_was_killed_goes_on_though_nodes_have_pruned_its_order` failed.
+Each `transfer` would also read its account's whole statement. Waiting for every node would let one silent node stop all payments. Reading only a short and unpruned statement would narrow the hole, and was not built.
+
+**Expected to fail:** `known_limit_a_liar_beside_a_silent_node_does_not_hide_what_was_paid_in_quotes`.

@@ -23,6 +23,8 @@ Keeping those hashes would take 5 GB for a million rows. So a file's are compare
 Each figure is from one run. `a_trimmed_reference_finds_what_release_0_1_paid_from_a_column_of_any_width` and `test_columns.py` are the tests.
 
 **Left, with no fix.** There is no end of paddings, and the chain has only a hash. Spaces on both sides alone would be over 8,000 hashes for each row, and tabs come on top.
+Without the padding, the hash of this invoice looks like the hash of last month's, with the same receiver and amount. Only trying the very text tells them apart, and a client can try only finitely many. The same holds for the separators that release 0.3 kept.
+Stopping every row whose receiver once had its amount [was built and removed](../payment-files.md#references).
 `known_limit_a_trimmed_reference_finds_what_release_0_1_paid_with_any_padding` shows it. A Rust program that passes `ReferenceText::former`, and not `Light::former`, does not search columns. [A later fix](former-spellings-paid-again.md) adds line ends, and has four times the hashes.
 
 **Two leads of the same tester** proved true. `payment submit` sent a signed bulk although a row had just been paid under a former spelling, which does not hold the row's own reference. It now refuses that, as Python did.

@@ -14,4 +14,7 @@
 
 Waiting for a busy node was weighed, and not built. With no bound, one node that always says `busy` turns every true refusal into a timeout, and keeps a gateway's room taken meanwhile. A bound only sets how long the honest nodes must be busy.
 
-**Expected to fail:** `known_limit_two_nodes_that_refuse_are_not_believed_while_a_third_is_only_busy`. The case of 16 has no test. Neither is shown to have no fix, and no further one was tried.
+**Expected to fail:** `known_limit_two_nodes_that_refuse_are_not_believed_while_a_third_is_only_busy`. The case of 16 has no test.
+
+Two liars beside a busy honest node send the same answers as two honest nodes beside a liar that says `busy`. The first case needs a wait with no bound, and the second needs an end, so one of them must fail.
+The client serves the case with fewer liars. It could check `forged` and `expired` by itself, but liars would then choose a refusal that it cannot check.

@@ -197,3 +197,15 @@ fn a_network_that_began_at_version_5_is_asked_for_former_spellings_too() {
     let first = super::pay_quoted(&sandbox, "rent");
     assert_eq!(sandbox.ok(&format!("{RENT} 1"))["id"], first["id"]);
 }
+
+/// Nothing proves that the log lacks a reference.
+#[test]
+#[should_panic(expected = "it is paid again")]
+fn known_limit_a_liar_beside_a_silent_node_does_not_hide_what_was_paid_in_quotes() {
+    let (sandbox, net) = with_bank(&at_version(5, quick(1)));
+    super::pay_quoted(&sandbox, "rent");
+    let [liar, silent] =
+        [Fault::empty_log(), Fault::Hang].map(|it| Relay::new(api(&net, 0), LOG, it));
+    sandbox.run(&format!("{RENT} 1 --timeout 120 --node {},{}", liar.url, silent.url));
+    assert_eq!(balance(&sandbox), 999, "it is paid again");
+}
