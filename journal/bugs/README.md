@@ -335,6 +335,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A refused start tied the record to a signer](refused-start-spoiled-the-record.md)
 - [A node refuses every start after a fault that it could get over](refused-starts.md)
 - [`key register` erased its key on one node's word](register-erases-on-a-refusal.md)
+- [`key register` passed a lost rotation while the node was down](register-passed-a-lost-rotation.md)
 - [`key register` gives the seat a key that was stolen](register-takes-a-stolen-key.md)
 - [`account rekey` sealed the new key under a stray passphrase](rekey-under-a-stray-passphrase.md)
 - [By default, a script's rekey gave the account keys that existed only once](rekey-without-a-backup.md)

@@ -104,7 +104,7 @@ impl OperatorClient {
         if own.state_of(file.secret.public()).is_none() {
             return Err(failure(REFUSED, NOT_REGISTERED));
         }
-        self.require_scheduled_key(&view, own, file.secret.public().scheme)?;
+        self.require_scheduled_key(&view, own, file.secret.public().scheme).await?;
         let Some(pending) = view.pending.as_ref().filter(|it| erases_keys(&view, it, own)) else {
             return Ok(());
         };
@@ -116,25 +116,56 @@ impl OperatorClient {
         Err(failure(REFUSED, cause))
     }
 
-    /// Fails if a lost key of `scheme` is scheduled, and no decline or registration can keep it out.
-    fn require_scheduled_key(
+    /// Fails if a lost key of `scheme` is scheduled, and no decline or registration keeps it out.
+    async fn require_scheduled_key(
         &self,
         view: &GovernanceView,
         own: &ValidatorView,
         scheme: Scheme,
     ) -> Result<()> {
         let files = self.files(scheme)?;
-        let is_lost = |key: &KeyView| {
+        let is_lost = |key: &&KeyView| {
             (key.scheme, key.state) == (scheme, KeyState::Scheduled) && is_missing(key, &files)
         };
-        if (own.keyed && view.version.has(Rule::DeclinedKeys)) || !own.keys.iter().any(is_lost) {
-            return Ok(());
+        let Some(lost) = own.keys.iter().find(is_lost) else { return Ok(()) };
+        if own.keyed && view.version.has(Rule::DeclinedKeys) {
+            return self.await_turning_from(lost, view.height).await;
         }
         let cause = format!(
             "the next committee has a key of {scheme} that this home lacks, and no other can take its \
              place. Put its file back, or ask for new keys with `key replace`"
         );
         Err(failure(REFUSED, cause))
+    }
+
+    /// Waits until the validator has declined the candidate that has the `lost` key, or has registered
+    /// over that key with no acceptance. A node that runs declines within a few blocks of `since`.
+    async fn await_turning_from(&self, lost: &KeyView, since: Height) -> Result<()> {
+        let has_turned = |view: &GovernanceView| {
+            let keys = &self.standing(view)?.keys;
+            let state =
+                keys.iter().find(|it| it.fingerprint == lost.fingerprint).map(|it| it.state);
+            let is_overwritten =
+                keys.iter().any(|it| (it.scheme, it.state) == (lost.scheme, KeyState::Registered));
+            let is_kept_out = view.candidate.as_ref().is_some_and(|it| {
+                it.declined.contains(&self.validator)
+                    || (is_overwritten && !it.accepted.contains(&self.validator))
+            });
+            let remedy = match state {
+                Some(KeyState::Active) => {
+                    "has taken force. Put its file back, or ask for new keys with `key replace`"
+                }
+                Some(KeyState::Scheduled) if !is_kept_out => {
+                    if view.height.since(since) <= VOTES_WITHIN_BLOCKS {
+                        return Ok(None);
+                    }
+                    "takes force with the next committee, unless its node declines that. Start the node, or put the file back"
+                }
+                _ => return Ok(Some(())),
+            };
+            Err(failure(REFUSED, format!("a key of {} that this home lacks {remedy}", lost.scheme)))
+        };
+        self.link.watch(has_turned).await
     }
 
     /// Waits until the committee holds `file`'s key, and the validator's own node votes with it.

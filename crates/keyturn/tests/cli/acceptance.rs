@@ -91,6 +91,29 @@ fn key_files_that_go_after_the_cut_off_postpone_the_switch_until_they_are_put_ba
 }
 
 #[test]
+fn register_passes_a_lost_rotation_only_if_the_node_has_declined_it() {
+    for is_running in [false, true] {
+        let sandbox = Sandbox::new();
+        let net = sandbox.network(&Init { epoch_blocks: Some(400), ..quick(4) });
+        let own = format!("--home net/node3 --scheme ed25519 --node {}", api(&net, 0));
+        let candidate = || get(&net, 0, "/v1/schedule")["candidate"].take();
+        sandbox.ok(&format!("key rotate {own}"));
+        until("there is a candidate", || candidate().is_object());
+        if !is_running {
+            net.kill(&[3]).unwrap();
+        }
+        fs::remove_file(sandbox.path("net/node3/keys/ed25519.1.key")).unwrap();
+        let register = format!("key register {own}");
+        if is_running {
+            until("it declines", || candidate()["declined"] == json!([3]));
+            sandbox.ok(&register);
+        } else {
+            assert!(sandbox.fails("refused", &register).contains("that this home lacks"));
+        }
+    }
+}
+
+#[test]
 fn a_switch_is_on_time_although_three_of_ten_nodes_die_after_the_cut_off() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&of_version_5(10, 100));

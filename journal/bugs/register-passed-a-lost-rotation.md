@@ -1,0 +1,11 @@
+# `key register` passed a lost rotation while the node was down
+
+**Found by** a tester of the core.
+
+**How it showed.** On version 6 a validator rotated, its node stopped after the cut-off, and the new key's file was lost. `key register` succeeded and did nothing, and the lost key took force.
+
+**Cause.** [Version 6 keeps such a key out](declined-keys-took-force.md) if the node declines it, or is silent and another key is registered. The command took that for granted, though a node that is down declines nothing.
+
+**Fix.** The command succeeds only once the chain shows one of the two. It gives a running node 20 blocks for that, and then fails and says to start the node or put the file back.
+
+**Test.** `register_passes_a_lost_rotation_only_if_the_node_has_declined_it`.
