@@ -15,7 +15,7 @@ use crate::errors::{ROTTEN, damaged, is_absent, most_hopeful};
 use crate::names::{GENESIS, NODES};
 use crate::{Location, is_cold, is_loss};
 
-/// The most that one request reads, so that a thin link finishes it within the client's timeout.
+/// The most that one request reads, and so the most that a broken connection costs.
 pub(crate) const READ_BYTES: u64 = 16 << 20;
 /// No object that is read whole is longer: it is a part that ends with the longest body.
 pub(crate) const MAX_OBJECT_BYTES: u64 = 272 << 20;

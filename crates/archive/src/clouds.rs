@@ -13,6 +13,8 @@ use object_store::azure::{AzureConfigKey as Azure, MicrosoftAzureBuilder};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey as Google};
 use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 
+use crate::patient::Patient;
+
 /// Variables of the environment, by name.
 pub type Variables = BTreeMap<String, String>;
 
@@ -67,7 +69,8 @@ fn s3(bucket: &str, variables: &Variables) -> io::Result<Client> {
     // A bucket with Object Lock refuses a write that has no checksum.
     let builder = AmazonS3Builder::new().with_checksum_algorithm(Checksum::SHA256);
     let builder = settings.apply(builder, AmazonS3Builder::with_config);
-    let builder = builder.with_allow_http(endpoint.is_plain).with_retry(retry());
+    let builder =
+        builder.with_allow_http(endpoint.is_plain).with_retry(retry()).with_http_connector(Patient);
     Ok((Box::new(builder.with_bucket_name(bucket).build()?), settings.secrets(&secrets, endpoint)))
 }
 
@@ -88,7 +91,10 @@ fn google(bucket: &str, variables: &Variables) -> io::Result<Client> {
     let builder = GoogleCloudStorageBuilder::new();
     let builder = settings.apply(builder, GoogleCloudStorageBuilder::with_config);
     let plain = Google::Client(ClientConfigKey::AllowHttp);
-    let builder = builder.with_config(plain, endpoint.is_plain.to_string()).with_retry(retry());
+    let builder = builder
+        .with_config(plain, endpoint.is_plain.to_string())
+        .with_retry(retry())
+        .with_http_connector(Patient);
     Ok((Box::new(builder.with_bucket_name(bucket).build()?), settings.secrets(&secrets, endpoint)))
 }
 
@@ -108,7 +114,8 @@ fn azure(container: &str, variables: &Variables) -> io::Result<Client> {
     let secrets = [Azure::AccessKey, Azure::SasKey, Azure::Token, Azure::ClientSecret];
     let endpoint = Endpoint::parse("AZURE_STORAGE_ENDPOINT", settings.get(&Azure::Endpoint))?;
     let builder = settings.apply(MicrosoftAzureBuilder::new(), MicrosoftAzureBuilder::with_config);
-    let builder = builder.with_allow_http(endpoint.is_plain).with_retry(retry());
+    let builder =
+        builder.with_allow_http(endpoint.is_plain).with_retry(retry()).with_http_connector(Patient);
     let store = builder.with_container_name(container).build()?;
     Ok((Box::new(store), settings.secrets(&secrets, endpoint)))
 }

@@ -24,6 +24,7 @@ mod manifest;
 mod names;
 mod old_layout;
 mod part;
+mod patient;
 mod references;
 mod restore;
 mod series;

@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 use std::{io, thread};
 
 use keyturn_archive::{Access, Archive, Bucket, Catalog, Kind, checked, is_cold, is_loss};
@@ -16,9 +17,7 @@ fn serve<B: AsRef<[u8]>>(answer: impl Fn(&str) -> (u16, B) + Send + 'static) -> 
     let url = format!("http://{}", listener.local_addr().unwrap());
     thread::spawn(move || {
         for mut client in listener.incoming().flatten().map(BufReader::new) {
-            let lines = client.by_ref().lines().map_while(Result::ok);
-            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
-            let head = head.join("\n").to_lowercase();
+            let head = head_of(&mut client);
             let sent = header(&head, "content-length").map_or(0, |it| it.parse().unwrap());
             io::copy(&mut client.by_ref().take(sent), &mut io::sink()).unwrap();
             let (status, body) = answer(&head);
@@ -29,6 +28,11 @@ fn serve<B: AsRef<[u8]>>(answer: impl Fn(&str) -> (u16, B) + Send + 'static) -> 
         }
     });
     url
+}
+
+fn head_of(client: &mut impl BufRead) -> String {
+    let lines = client.lines().map_while(Result::ok);
+    Vec::from_iter(lines.take_while(|line| !line.is_empty())).join("\n").to_lowercase()
 }
 
 fn header<'a>(head: &'a str, name: &str) -> Option<&'a str> {
@@ -60,9 +64,12 @@ fn is_listing(head: &str) -> bool {
 
 /// Writes one body of epoch 0, unless the archive has it.
 fn write_a_part(archive: &Archive) -> io::Result<keyturn_archive::Filled> {
-    archive.fill((Kind::Bodies, &[end_of(0)]), 1..2, checked(|_| Ok(Some(vec![7]))), &mut |_, _| {
-        Ok(())
-    })
+    write_a_body(archive, 1)
+}
+
+fn write_a_body(archive: &Archive, bytes: usize) -> io::Result<keyturn_archive::Filled> {
+    let supply = checked(|_| Ok(Some(vec![7; bytes])));
+    archive.fill((Kind::Bodies, &[end_of(0)]), 1..2, supply, &mut |_, _| Ok(()))
 }
 
 /// The variables that name the server at `url`, and those of fixed credentials.
@@ -219,7 +226,7 @@ fn readers_together_hold_no_more_sockets_than_their_limit() {
         for _ in 0..2 {
             listener.set_nonblocking(false).unwrap();
             let open = Vec::from_iter(listener.incoming().flatten().take(4));
-            thread::sleep(std::time::Duration::from_millis(200));
+            thread::sleep(Duration::from_millis(200));
             listener.set_nonblocking(true).unwrap();
             assert_eq!(listener.accept().unwrap_err().kind(), io::ErrorKind::WouldBlock);
             for mut client in open.into_iter().map(BufReader::new) {
@@ -264,4 +271,79 @@ fn a_prefix_that_a_web_console_made_is_empty() {
         _ => refusal(404, "NoSuchKey"),
     });
     open("s3", &settings("s3", &url).concat()).unwrap().claim(&genesis()).unwrap();
+}
+
+/// Longer than a store may be silent.
+const LONG: Duration = Duration::from_secs(35);
+
+/// A store of one object, whose link takes so long for that on the way in, and on the way out.
+fn serve_slowly([inward, outward]: [Duration; 2]) -> String {
+    const PIECES: u32 = 100;
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        let mut object = Vec::new();
+        for mut client in listener.incoming().flatten().map(BufReader::new) {
+            let head = head_of(&mut client);
+            let sent: u64 = header(&head, "content-length").map_or(0, |it| it.parse().unwrap());
+            let (mut rest, piece) = (client.by_ref().take(sent), sent.div_ceil(PIECES.into()));
+            while rest.by_ref().take(piece).read_to_end(&mut object).is_ok_and(|len| len > 0) {
+                thread::sleep(inward / PIECES);
+            }
+            let (status, body, takes) = match &head {
+                _ if sent > 0 => (200, Vec::new(), Duration::ZERO),
+                _ if is_listing(&head) => (200, listing(&[]).1.into_bytes(), Duration::ZERO),
+                _ if object.is_empty() => (404, Vec::new(), Duration::ZERO),
+                _ => (200, object.clone(), outward),
+            };
+            let fields =
+                "etag: 1\r\nlast-modified: Wed, 1 Jan 2020 00:00:00 GMT\r\nconnection: close";
+            let (client, len) = (client.get_mut(), body.len());
+            let _ =
+                write!(client, "HTTP/1.1 {status} -\r\n{fields}\r\ncontent-length: {len}\r\n\r\n");
+            for piece in body.chunks(len.div_ceil(PIECES as usize).max(1)) {
+                let _ = client.write_all(piece);
+                thread::sleep(takes / PIECES);
+            }
+        }
+    });
+    url
+}
+
+#[test]
+fn a_part_is_written_and_read_back_over_a_link_that_takes_long_for_it() {
+    thread::scope(|scope| {
+        for scheme in ["s3", "gs", "az"] {
+            for link in [[LONG, Duration::ZERO], [Duration::ZERO, LONG]] {
+                scope.spawn(move || {
+                    let url = serve_slowly(link);
+                    let archive = open(scheme, &settings(scheme, &url).concat()).unwrap();
+                    let filled = write_a_body(&archive, 2 << 20);
+                    assert!(filled.as_ref().is_ok_and(|it| it.lacking.is_empty()), "{filled:?}");
+                });
+            }
+        }
+    });
+}
+
+#[test]
+fn a_store_that_falls_silent_before_or_within_its_answer_fails_with_no_loss() {
+    thread::scope(|scope| {
+        for said in ["", "HTTP/1.1 200 -\r\ncontent-length: 9\r\n\r\n{"] {
+            scope.spawn(move || {
+                let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+                let url = format!("http://{}", listener.local_addr().unwrap());
+                thread::spawn(move || {
+                    for mut client in listener.incoming().flatten().map(BufReader::new) {
+                        head_of(&mut client);
+                        client.get_mut().write_all(said.as_bytes()).unwrap();
+                        let _ = io::copy(&mut client, &mut io::sink());
+                    }
+                });
+                let archive = open("s3", &settings("s3", &url).concat()).unwrap();
+                let error = archive.claimed_network().unwrap_err();
+                assert!(!is_loss(&error) && error.to_string().contains("timed out"), "{error}");
+            });
+        }
+    });
 }
