@@ -35,8 +35,8 @@ pub struct Config {
     /// a voting validator among them. A change takes no restart.
     pub peers: Vec<PeerAddress>,
     /// The addresses of the nodes that this one trusts to keep history for good. It prunes bodies
-    /// once two of them have those, or one and its archive, or the only one. It drops certificates once
-    /// none of them needs those. It dials them as it does `peers`. A change takes no restart.
+    /// once two of them have those, or one and its archive. It drops certificates once none of them needs
+    /// those. It dials them as it does `peers`. A change takes no restart, unless it leaves none.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub keepers: Vec<PeerAddress>,
     /// The address that a validator announces to the others. Set it behind NAT. [default: where it

@@ -46,14 +46,23 @@ impl Reload {
     }
 
     fn read_config(&mut self) {
-        let config = match self.home.config() {
+        let mut config = match self.home.config() {
             Ok(config) => config,
             Err(error) => return tracing::warn!(%error, "keeping the settings that are in force"),
         };
+        // A file that is being written names none either, and the node would at once delete what they lack.
+        if config.keepers.is_empty() && !self.config.keepers.is_empty() {
+            tracing::warn!(
+                "config.toml names no `keepers`, so the earlier ones stay in force. To do without \
+                 them, run `keyturn node --accept-retention` and restart the node"
+            );
+            config.keepers.clone_from(&self.config.keepers);
+        }
         if (&config.peers, &config.keepers) != (&self.config.peers, &self.config.keepers) {
             tracing::info!(peers = config.peers.len(), "the list of peers changed");
             self.config.peers.clone_from(&config.peers);
             self.config.keepers.clone_from(&config.keepers);
+            self.home.note_keepers(&config);
             self.store.set_keepers(config.keeper_count());
             self.board.keepers.lock().clone_from(&config.keepers);
             *self.board.configured.lock() = Some(config.dialled());

@@ -122,3 +122,31 @@ fn certificates_stay_until_their_keeper_is_back_and_has_them() {
     let audit = "audit --genesis net/genesis.json --depth certificates --to 49";
     sandbox.ok(&format!("{audit} --node {}", keeper.url()));
 }
+
+#[test]
+fn settings_that_lose_their_keepers_delete_nothing_until_that_is_accepted() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.stopped_network(&quick(1));
+    new_home(&sandbox, "keeper", &[net.network.validators[0].p2p.clone()], "");
+    name_keepers(&sandbox, &net, &["keeper"]);
+    block_on(net.up()).unwrap();
+    wait_blocks(&net, 0, 40);
+    let first_file = net.home(0).data_dir().join("certificates/000000000000.certificates");
+    let settings = fs::read(net.home(0).config_path()).unwrap();
+    fs::write(net.home(0).config_path(), "").unwrap();
+    until("it has read that", || {
+        fs::read_to_string(sandbox.path("net/logs/node0.log")).unwrap().contains("take a restart")
+    });
+    fs::write(net.home(0).config_path(), settings).unwrap();
+    name_keepers(&sandbox, &net, &[]);
+    wait_for_many_answers(&net);
+    assert!(first_file.exists(), "the last copy is gone");
+
+    net.down().unwrap();
+    assert!(net.start(&[0]).and_then(|_| block_on(net.wait_until_voting(&[0]))).is_err());
+    let log = fs::read_to_string(sandbox.path("net/logs/node0.log")).unwrap();
+    assert!(log.contains("by `keepers` in") && first_file.exists(), "{log}");
+    sandbox.ok("node --accept-retention --home net/node0");
+    net.start(&[0]).unwrap();
+    until("the node drops them", || !first_file.exists());
+}
