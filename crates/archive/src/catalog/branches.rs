@@ -54,6 +54,24 @@ impl Catalog {
 
     /// Leaves out each history that lacks the block `trusted`, if one has it.
     pub fn follow(&mut self, trusted: Checkpoint) -> io::Result<()> {
+        let listed = self.runs.clone();
+        self.follow_runs(trusted)?;
+        for (epoch, ids) in listed {
+            let kept = self.runs.get(&epoch).map_or(&[][..], Vec::as_slice);
+            // Where both histories have the block before a handover, its reader chooses by that.
+            let is_beyond = |id: &&RunId| kept.iter().all(|it| it.last.height < id.last.height);
+            for Checkpoint { height, hash } in ids.iter().filter(is_beyond).map(|id| id.last) {
+                if self.handovers.get(&height).is_some_and(|hashes| hashes.contains(&hash)) {
+                    let mut hashes = self.handovers.remove(&height).expect("it is listed");
+                    hashes.retain(|&it| it != hash);
+                    self.handovers.extend((!hashes.is_empty()).then_some((height, hashes)));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn follow_runs(&mut self, trusted: Checkpoint) -> io::Result<()> {
         let (epochs, epoch) = (self.epochs(), self.epochs().of(trusted.height));
         self.chosen_below = self.chosen_below.max(epoch);
         // Names alone do not show whether a shorter run is of another history than a longer one.

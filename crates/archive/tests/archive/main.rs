@@ -1,5 +1,6 @@
 //! Archives in a directory, which runs the same code as a bucket.
 
+mod branches;
 mod claim;
 mod clouds;
 mod excerpts;
