@@ -10,4 +10,7 @@
 
 **Test.** `a_takeover_makes_no_new_file_which_a_full_disk_would_refuse`.
 
-**What is left.** A signer does not start on a full disk. It names the cause.
+**A start** failed on a full disk too, since it writes the guard as a new file. That is how a copy is told from the original, so it cannot be written in place.
+The signer's directory now has a file `reserve` with up to 4 MiB of room beyond its end. A start frees that, and then takes back at most half of what is free. The test is `a_signer_starts_on_a_full_disk`.
+
+**What is left.** Another program can take the room in the moment when it is free. A file system that reserves no room, such as ZFS, gains nothing, and neither does the first start after an upgrade. The signer then names the cause.

@@ -1,6 +1,7 @@
 //! A disk that really fills up, under a network's only node, so that no peer can make up for a loss.
 
 use std::fs;
+use std::io::Write;
 use std::process::{Command, Stdio};
 
 use keyturn::localnet::free_ports;
@@ -25,16 +26,33 @@ pub fn with_own_mounts(sandbox: &Sandbox, script: &str) -> Command {
 
 #[test]
 #[ignore = "needs unshare"]
-#[should_panic(expected = "No space left on device")]
-fn known_limit_a_signer_starts_on_a_full_disk() {
+fn a_signer_starts_on_a_full_disk() {
     let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
     let script = format!(
         "{MOUNT} && keyturn signer init --dir small/signer --address 127.0.0.1:{port} || exit
-        cat /dev/zero > small/filler 2> /dev/null
-        timeout 20 keyturn signer --dir small/signer"
+        for start in 1 2 3; do
+            cat /dev/zero >> small/filler 2> /dev/null
+            keyturn signer --dir small/signer &
+            read line && kill -KILL $! || break
+            wait
+        done
+        kill -KILL $!"
     );
-    let ended = with_own_mounts(&sandbox, &script).output().unwrap();
-    assert_eq!(ended.status.code(), Some(124), "{}", String::from_utf8_lossy(&ended.stderr));
+    let mut shell = with_own_mounts(&sandbox, &script);
+    let mut shell = shell
+        .stdin(Stdio::piped())
+        .stderr(fs::File::create(sandbox.path("log")).unwrap())
+        .spawn()
+        .unwrap();
+    let log = || fs::read_to_string(sandbox.path("log")).unwrap();
+    for start in 1..=3 {
+        until("it listens", || {
+            assert!(!log().contains("No space left on device"), "{}", log());
+            log().matches("signing address=").count() == start
+        });
+        writeln!(shell.stdin.as_ref().unwrap()).unwrap();
+    }
+    shell.wait().unwrap();
 }
 
 #[test]

@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use keyturn_chain::{ValidatorId, encode};
 use keyturn_crypto::{Hash, Scheme, SecretKey, Signer, Unsigned};
 use keyturn_files::{DirectoryLock, KeyFile, Purpose, files};
-use keyturn_store::KnownKeys;
+use keyturn_store::{KnownKeys, Reserve};
 use parking_lot::{Mutex, RwLock};
 
 use self::metrics::Metrics;
@@ -84,7 +84,9 @@ impl Server {
         // None of these was there before, and any would make a repeat take this for a signer.
         let made = [roles.map(|role| role.file_in(dir)), Mirrored::paths(dir)].concat();
         let made = made.into_iter().chain(token.map(|_| TokenSettings::path(dir)));
-        create().inspect_err(|_| made.for_each(|path| _ = std::fs::remove_file(path)))
+        create().inspect_err(|_| made.for_each(|path| _ = std::fs::remove_file(path)))?;
+        drop(Reserve::lend(dir));
+        Ok(())
     }
 
     pub fn open(dir: &Path) -> Result<Self> {
@@ -101,6 +103,7 @@ impl Server {
         )?;
         let fingerprints = Fingerprints::of(dir, &keys)?;
         fingerprints.check(dir)?;
+        let _room = Reserve::lend(dir);
         let arbiter = Arbiter::new(Duration::ZERO, Guard::open(dir)?, last_served(dir)?);
         fingerprints.write(dir)?;
         Ok(Self {
