@@ -10,4 +10,6 @@
 
 **Cost.** A rotten object takes five more requests. A node that joins by a snapshot prunes only once it has the whole log.
 
-**Kept as it was.** A rotten body that a start needs still ends the restore. Going on past it left a hole that [the node took for damage](stopped-restore-looked-damaged.md). `known_limit_a_body_that_the_store_cannot_give_keeps_no_later_one_out` shows what that costs.
+**A rotten body that a start needs** at first still ended the restore, and kept all later bodies out. Going on past it left a hole that [the node took for damage](stopped-restore-looked-damaged.md), as it did where the object was lost.
+The cause of that was the mark of what has been synced, which named the highest body. It now names the end of the bodies that follow the newest snapshot with no hole, and `restore` treats a rotten object as a lost one.
+The tests are `a_body_that_the_store_cannot_give_keeps_no_later_one_out` and `a_restore_that_stops_among_the_bodies_leaves_nothing_that_looks_damaged`.

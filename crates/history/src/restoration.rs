@@ -107,7 +107,8 @@ impl Restoration {
                 if height == Height::GENESIS {
                     self.lack_of_accounts = cause.map(named);
                 } else if cause.is_none() {
-                    self.snapshot = height;
+                    // The node can then start, and shows the genesis accounts as a gap.
+                    (self.snapshot, self.lack_of_accounts) = (height, None);
                     self.queue.clear();
                 }
                 if self.queue.is_empty() {

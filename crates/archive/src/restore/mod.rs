@@ -17,7 +17,6 @@ use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use self::snapshots::{forget_damaged_snapshots, take_snapshot};
 use crate::checks::{Certifier, verified_body};
-use crate::errors::ROTTEN;
 use crate::{Archive, Bucket, Catalog, Kind, RunId, is_cold, is_loss};
 
 pub struct Restorer<'a> {
@@ -150,14 +149,13 @@ impl<'a> Restorer<'a> {
             let check = |height: Height, bytes: &[u8]| {
                 verified_body(height, &run.headers[(height.0 - first) as usize].contents, bytes)
             };
-            let executed_from = store.snapshots().pop().unwrap_or_default().next();
             let put = |height, mut body: Body| {
                 if !keeps_signatures {
                     body.prune_witnesses();
                 }
                 store.put_body(height, &body)
             };
-            cause = cause.or(self.read((kind, run), (lacking, executed_from), check, put)?);
+            cause = cause.or(self.read((kind, run), lacking, check, put)?);
         }
         store.sync().map(|()| cause)
     }
@@ -174,15 +172,11 @@ impl<'a> Restorer<'a> {
             lacking.extend(own.is_none().then_some(height));
         }
         let check = |height, bytes: &[u8]| certifier.of_block(height, bytes);
-        let cause = self.read(
-            (Kind::Certificates, run),
-            (lacking, Height(u64::MAX)),
-            check,
-            |height, certificate| {
+        let cause =
+            self.read((Kind::Certificates, run), lacking, check, |height, certificate| {
                 found.push((height, certificate));
                 Ok(())
-            },
-        )?;
+            })?;
         let valid =
             found.into_par_iter().filter(|(height, it)| certifier.verify(*height, it).is_ok());
         valid.collect::<Vec<_>>().iter().try_for_each(|(_, it)| store.put_certificate(it))?;
@@ -190,11 +184,11 @@ impl<'a> Restorer<'a> {
     }
 
     /// Gives `put` what passes `check` of each of `heights`. Returns the first cause for which a frame
-    /// is lost or cold in every copy. One that a start needs and the store fails to give ends the restore.
+    /// is lost or cold in every copy.
     fn read<T>(
         &self,
         (kind, run): (Kind, &HeaderRun),
-        (heights, needed_from): (Vec<u64>, Height),
+        heights: Vec<u64>,
         check: impl Fn(Height, &[u8]) -> io::Result<T>,
         mut put: impl FnMut(Height, T) -> io::Result<()>,
     ) -> io::Result<Option<String>> {
@@ -208,7 +202,6 @@ impl<'a> Restorer<'a> {
             match series
                 .get(height.0, &mut |_, bytes| check(height, bytes).map(|it| value = Some(it)))
             {
-                Err(error) if error.kind() == ROTTEN && height >= needed_from => return Err(error),
                 Err(error) if is_loss(&error) || is_cold(&error) => {
                     if cause.is_none() {
                         (self.progress)(format!("without a part of block {height}: {error}"));

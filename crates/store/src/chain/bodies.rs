@@ -154,6 +154,11 @@ impl Bodies {
         Height(run.start)..Height(run.end)
     }
 
+    /// The first height from `first` on whose body is not held.
+    pub fn end_of_run(&self, first: Height) -> Height {
+        self.held.read().get(&first.0).map_or(first, |run| Height(run.end))
+    }
+
     pub fn holds(&self, height: Height) -> bool {
         self.held.read().contains(&height.0)
     }

@@ -20,6 +20,7 @@ use crate::small_files::Mark;
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Synced {
     pub headers: Height,
+    /// Of those that a start executes. Bodies behind a hole do not show that the hole was ever filled.
     bodies_end: Height,
     pub committee: u32,
 }
@@ -58,9 +59,15 @@ impl Parts {
     /// All writes so far must be durable.
     pub(super) fn mark_synced(&self) -> io::Result<()> {
         let earlier = self.mark.at_start();
+        let saved = [&self.snapshots, &self.increments].map(|it| it.heights().pop());
+        let first = saved[0].max(saved[1]).unwrap_or_default().next();
         self.mark.file.write(&Synced {
             headers: self.headers.tip().max(earlier.headers),
-            bodies_end: self.bodies.highest_run().end.max(earlier.bodies_end),
+            bodies_end: self
+                .bodies
+                .end_of_run(first)
+                .min(self.bodies.highest_run().end)
+                .max(earlier.bodies_end),
             committee: self.handovers.newest(),
         })
     }

@@ -163,15 +163,30 @@ fn a_pruning_node_keeps_restored_bodies_until_it_has_rebuilt_its_log_from_them()
 }
 
 #[test]
-#[should_panic(expected = "the later bodies are left out")]
-fn known_limit_a_body_that_the_store_cannot_give_keeps_no_later_one_out() {
+fn a_body_that_the_store_cannot_give_keeps_no_later_one_out() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));
     wait_blocks(&net, 0, 35);
     sandbox.ok(&format!("export --node {} --archive history --to 29", net.node(0).unwrap().url()));
     let home = new_follower(&sandbox, &net);
     make_unreadable(&object(&sandbox, "history", "bodies", 1));
-    sandbox.fails("bad_input", RESTORE);
+    let error = sandbox.fails("bad_input", RESTORE);
+    assert!(error.contains("cannot take the bodies of epoch 1"), "{error}");
     let later = home.data_dir().join("bodies/000000000002.bodies");
     assert!(later.exists(), "the later bodies are left out");
+}
+
+#[test]
+fn a_later_snapshot_makes_up_for_lost_genesis_accounts() {
+    let sandbox = Sandbox::new();
+    let (net, _) = with_an_archived_snapshot(&sandbox);
+    let all = objects::all(&sandbox, "history", "snapshots");
+    all.iter().filter(|it| it.0 == 0).for_each(|(_, path)| fs::remove_file(path).unwrap());
+    new_follower(&sandbox, &net);
+    let restored = sandbox.ok(RESTORE);
+    await_status(
+        &start_home(&sandbox, &net, "new").1,
+        "it has the state, and shows the gap",
+        |now| now.height == height_of(&restored) && !now.history_gaps.is_empty(),
+    );
 }
