@@ -24,5 +24,15 @@ A node with one keeper stops pruning, and raises `KeyturnHistoryHasNoKeeper`. `d
 A node with an archive and no keeper prunes once it has read the epoch back from there. If the archive then loses it, or a copy was mounted in its place just during that reading, the epoch is gone.
 `known_limit_a_lone_archive_that_loses_an_epoch_costs_no_history` shows it. Two keepers that vouch from one shared archive are one copy too.
 
-The same rule would close this, by asking for a keeper beside every archive. It was weighed, and not built. The usual second copy of a bucket is the store's own replica, which a node cannot see, and a keeper that vouches from the shared archive adds nothing.
-So every node of a soundly replicated network would stop pruning on its upgrade, at 78 GB a day, and the easy way out would prove no second copy. A real fix reads each epoch back from a second archive, as from one in `mend_from`, before it prunes.
+**No node can both prune and survive this.** To prune is to keep fewer bytes than the history has. The node knows of one other place, so afterwards that place alone has those bytes, and nothing can work them out again: a header has only their hash.
+Whatever the node checks first, the archive can lose them a moment later. Spare copies or parity within the archive go with the bucket, its account or its mount. The test asks for just this, a node that has pruned and a history that outlives its only copy.
+
+So all that a node can do is refuse to prune until it sees a second place. It does that once its operator names a keeper, and the question is only whether to do it unasked.
+
+| Refusing unasked | What it would do |
+|---|---|
+| Until a keeper has the epoch | The usual second copy of a bucket is the store's own replica, which a node cannot see. Every node of a soundly replicated network would stop pruning on its upgrade, and fill its disk at 78 GB a day. Nodes with like disks would stop together, which halts the chain. The easy way out, a keeper that vouches from the same archive, proves no second copy |
+| Until a keeper or an archive in `mend_from` has it | The same for replicas that are cold, offline or within the store. `mend_from` may also name a part of the history, such as an old export. Each epoch would be read twice |
+
+Either needs a setting by which the operator accepts one copy, and a node with that setting loses just as much. Releases up to 0.4.0 refuse a setting that they do not know, so it could not be given before the upgrade.
+Neither was built. The second is the one to build if the default is to change, in a release that may break its settings.

@@ -53,10 +53,13 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A damaged log of references was mended at a megabyte in three seconds](damaged-log-mended-slowly.md)
 - [A dated payment passed the claim of a transaction](dated-payment-passed-a-claim.md)
 - [A dated account's retry with another time paid twice](dated-retry-paid-twice.md)
+- [A `config.toml` that was empty for a moment made a node delete what its keeper lacked](emptied-settings-dropped-the-keepers.md)
 - [A failed read cost signatures, or stopped a node](failed-reads-cost-too-much.md)
+- [One vote for a far height makes a signer refuse all present ones](far-height-at-a-signer.md)
 - [A file's first run was forgotten once its rows were edited](first-run-was-forgotten.md)
 - [A forked Python child hung in SQLite or in a token's library](forked-child-hung-in-a-library.md)
 - [A former holder got an account back by a new draft](former-holder-came-back.md)
+- [In an archive with two histories, the chosen one failed on the other's handover](handover-of-the-other-history.md)
 - [Python called a paid hold held if one node had pruned it](look-up-called-a-pruned-hold-held.md)
 - [One caller could make a gateway take 19 GB](one-caller-filled-a-gateways-memory.md)
 - [One flipped bit in Python's index let a dated retry pay twice](python-index-hid-a-flipped-bit.md)
@@ -78,6 +81,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A paid reference was called too old](paid-reference-was-called-too-old.md)
 - [An overloaded gateway spent its time on refusals](refusals-starved-a-gateway.md)
 - [A transaction got RJCT, and an older gateway then paid it](rejection-by-a-short-bic-was-not-final.md)
+- [`restore` failed for lost genesis accounts, though the node could pay](restore-failed-though-the-node-could-pay.md)
 - [`restore` misjudged a failing store, and its bodies were pruned too soon](restore-misjudged-a-failing-store.md)
 - [The resend of a paid transaction gets 503 in a halt](resend-gets-no-status-in-a-halt.md)
 - [`restore` called a good last copy useless](restore-refused-unsigned-bodies.md)
@@ -459,6 +463,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Tests that failed now and then](tests-that-failed-now-and-then.md)
 - [A thief withdrew the approval of its victim's new keys](thief-cancelled-the-replacement.md)
 - [A thief could hold up the replacement of the keys it had stolen](thief-keeps-the-report-out.md)
+- [Over a thin link, a sound bucket failed its audit and took no export](thin-link-to-a-bucket.md)
 - [Overlapping submits in Python shared a turn](three-submits-shared-a-turn.md)
 - [A store that throttled some objects left lasting gaps](throttled-objects-became-gaps.md)
 - [The catching up of time stopped payments, or was missed](time-stopped-payments.md)

@@ -186,14 +186,8 @@ fn a_follower_with_no_peers_is_exported_though_its_last_headers_have_no_bodies()
     assert_eq!(sandbox.ok(&format!("{AUDIT} --archive copy"))["blocks"], 19);
 }
 
-fn build_shim(sandbox: &Sandbox, source: &str) {
-    fs::write(sandbox.path("shim.c"), source).unwrap();
-    let mut cc = sandbox.command("cc");
-    assert!(cc.args(["-shared", "-fPIC", "shim.c", "-o", "shim.so"]).status().unwrap().success());
-}
-
-/// A preloaded library makes each read of some files fail, under whatever name.
-/// Starts a follower whose disk fails each read of these files, and waits until it has all again.
+/// Starts a follower whose disk fails each read of these files, under whatever name, and waits until it
+/// has all again.
 fn mends_unreadable(files: &[&str]) {
     use std::os::unix::fs::MetadataExt;
     let sandbox = Sandbox::new();

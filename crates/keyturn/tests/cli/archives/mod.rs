@@ -20,6 +20,8 @@ mod long_orders;
 mod mending;
 mod objects;
 #[cfg(feature = "protocol-2")]
+mod overtaken;
+#[cfg(feature = "protocol-2")]
 mod recovering;
 #[cfg(feature = "protocol-2")]
 mod references;
@@ -33,6 +35,8 @@ mod sharing;
 mod shelf;
 #[cfg(feature = "protocol-2")]
 mod upgrading;
+#[cfg(feature = "protocol-2")]
+mod verdicts;
 
 use std::fs;
 
@@ -129,6 +133,13 @@ fn make_unreadable(path: &std::path::Path) {
     use rustix::fs::{CWD, FileType, Mode, mknodat};
     let _ = fs::remove_file(path);
     mknodat(CWD, path, FileType::Socket, Mode::RUSR, 0).unwrap();
+}
+
+/// Makes `shim.so`, a library to preload.
+fn build_shim(sandbox: &Sandbox, source: &str) {
+    fs::write(sandbox.path("shim.c"), source).unwrap();
+    let mut cc = sandbox.command("cc");
+    assert!(cc.args(["-shared", "-fPIC", "shim.c", "-o", "shim.so"]).status().unwrap().success());
 }
 
 fn await_status(node: &Node, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
