@@ -123,13 +123,13 @@ def draft_rekey(
 ) -> Draft:
     account = queries.account(sender)
     check_unreplaced(queries, account, keys)
-    check_no_former_holder(queries, account, keys)
     version = queries.trust.committee.version
     check_can_receive(keys, version)
     require(version >= 4 or not isinstance(keys, Joint), _needs_version_4("a joint account"))
     problem = "an account is as strong as its weakest holder, and may not get weaker"
     retired = queries.trust.committee.retired
     require(strength_of(keys, retired) >= strength_of(account.keys, retired), problem)
+    check_no_former_holder(queries, account, keys)
     draft = _empty_draft(queries, account, hours, is_slow=version >= 4)
     if grants is None:
         _require_not_frozen(queries, account)
