@@ -286,6 +286,12 @@ def a_node_denies_a_block_that_it_had(r: Record) -> Record:
     return failing(r, last(r, "evidence", lambda e: e.args["height"] == 1), 404, "not_found")
 
 
+@breaks(nodes.answers_are_current, "was known")
+def a_balance_lacks_the_newest_block(r: Record) -> Record:
+    read = last(r, "account")
+    return answering(r, read, height=Facts(r).known.at(read.sent) - 1)
+
+
 @breaks(nodes.missing_key, "never said")
 def a_node_votes_on_with_no_key(r: Record) -> Record:
     return with_fault(r, "missing_key", [0], *Facts(r).timeline.calm()[-1])

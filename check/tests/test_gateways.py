@@ -1,5 +1,6 @@
 """Each rule about gateways must fail on a real record in which one thing is changed."""
 
+import math
 import re
 from dataclasses import replace
 
@@ -233,6 +234,28 @@ def a_sound_request_is_called_malformed(copy):
 @breaks(service.stays_up, "it exited with")
 def a_gateway_that_listens_exits_by_itself(copy):
     copy.change(copy.last("exit"), answer={"status": 1})
+
+
+@breaks(service.answers_in_time, "no answer for 6.0 s")
+def a_sound_gateway_is_slow(copy):
+    after_all_faults = max(it.done for it in copy.calls) + 600
+    copy.change(copy.last("pay"), sent=after_all_faults, done=after_all_faults + 6)
+
+
+@breaks(reads.answers_are_current, "was known")
+def a_balance_is_old(copy):
+    copy.answer(copy.last("account"), height=1)
+
+
+@breaks(reads.answers_are_current, "was known")
+def unpaid_is_proved_only_up_to_an_old_block(copy):
+    copy.answer(copy.last("lookup", status=404), unpaid_through=1)
+
+
+@breaks(reads.answers_are_current, "its end was known")
+def a_hold_is_called_open_after_its_end(copy):
+    call = copy.last("hold", lambda it: it.answer["state"] != "held")
+    copy.change(call, sent=math.inf, answer=call.answer | {"state": "held"})
 
 
 @pytest.mark.parametrize(("rule", "words", "doctor"), CASES, ids=[c[2].__name__ for c in CASES])

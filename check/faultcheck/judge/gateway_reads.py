@@ -4,6 +4,7 @@ from typing import Any
 from xml.etree import ElementTree
 
 from keyturn.accounts import Entry, Role
+from keyturn.encoding import from_hex
 from keyturn.errors import require
 
 from ..record import Exchange
@@ -53,6 +54,24 @@ def right_statements(facts: Facts, tally: Tally) -> None:
     for call in facts.books.answered(*checks):
         with tally.case(call):
             checks[call.route](facts, call)
+    tally.applies = bool(facts.books.entries)
+
+
+def answers_are_current(facts: Facts, tally: Tally) -> None:
+    """No gateway's balance, `unpaid` or open hold is older than a block that a node had reported"""
+    for call in facts.books.asked("account", "lookup"):
+        if call.status == (200 if call.route == "account" else 404):
+            with tally.case(call):
+                tip = call.answer["height" if call.ok else "unpaid_through"]
+                floor = facts.known.at(call.sent)
+                require(tip >= floor, f"it answers as of {tip}, though {floor} was known")
+    for call in facts.books.answered("hold"):
+        with tally.case(call):
+            sender, entry = facts.books.holds[from_hex(call.args["name"])]
+            if call.answer["state"] == "held" and (
+                end := facts.books.end((sender, entry.reference))
+            ):
+                require(end.height > facts.known.at(call.sent), "its end was known")
     tally.applies = bool(facts.books.entries)
 
 

@@ -2,16 +2,18 @@
 
 import json
 import signal
-from collections import Counter
+from collections import Counter, defaultdict
 
 from keyturn.accounts import Role
 from keyturn.errors import require
 
-from ..record import Exchange
+from ..record import NOTICE_S, STORE_FAULTS, Exchange
 from ..recorder.callers import FINAL
 from ..recorder.desk import ROUTES
+from ..recorder.tap import REQUEST_TIMEOUT_S
 from .facts import Facts
 from .tally import Tally
+from .timeline import Span
 
 TRY_AGAIN = (408, 429, 503, 504)
 
@@ -56,6 +58,25 @@ def stays_up(facts: Facts, tally: Tally) -> None:
             right |= set() if has_listened else {1, -signal.SIGTERM}
             require(ending["status"] in right, f"it exited with {ending}")
     tally.applies = bool(facts.books.entries)
+
+
+def answers_in_time(facts: Facts, tally: Tally) -> None:
+    """A sound gateway answers within five seconds while the nodes are sound"""
+    books, longest = facts.books, 0.0
+    of_nodes = [(it.start, it.end) for it in facts.timeline.faults if it.kind not in STORE_FAULTS]
+    harms = defaultdict[int, list[Span]](of_nodes.copy)
+    for fault in books.asked("fault"):
+        harms[fault.node].append((fault.sent, fault.done))
+    for life in books.asked("exit"):
+        harms[life.node].append((life.sent, life.sent))
+    for call in books.asked(*ROUTES):
+        due = min(call.done, call.sent + REQUEST_TIMEOUT_S)
+        if not any(start < due and call.sent < end + NOTICE_S for start, end in harms[call.node]):
+            longest = max(longest, took := call.done - call.sent)
+            with tally.case(call):
+                require(took < REQUEST_TIMEOUT_S, f"it had no answer for {took:.1f} s")
+    tally.applies = bool(books.entries)
+    tally.note = f"longest {longest:.1f} s"
 
 
 def _lacks_version_5(facts: Facts, call: Exchange) -> bool:

@@ -58,6 +58,15 @@ def never_goes_back(facts: Facts, tally: Tally) -> None:
                 require(tip >= floor, f"it answers as of {tip}, but had reported {floor}")
 
 
+def answers_are_current(facts: Facts, tally: Tally) -> None:
+    """No balance, supply or 404 is older than a block that any node had reported"""
+    for exchange, tip in _tips(facts):
+        if exchange.route not in ("status", "schedule"):
+            with tally.case(exchange):
+                floor = facts.known.at(exchange.sent)
+                require(tip >= floor, f"it answers as of {tip}, though {floor} was known")
+
+
 def missing_key(facts: Facts, tally: Tally) -> None:
     """A node that lacks a key says so, signs nothing and follows the chain"""
     for fault in facts.timeline.of_kind("missing_key"):

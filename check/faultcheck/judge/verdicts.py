@@ -106,6 +106,9 @@ RULES: list[Rule] = [
     gateway_reads.right_statements,
     gateway_service.requests_end,
     gateway_service.stays_up,
+    gateway_service.answers_in_time,
+    nodes.answers_are_current,
+    gateway_reads.answers_are_current,
 ]
 TIMED: set[Rule] = {
     progress.resumes_in_time,
@@ -115,6 +118,7 @@ TIMED: set[Rule] = {
     inclusion.accepted_is_included,
     handovers.switch_in_time,
     progress.archives_in_time,
+    gateway_service.answers_in_time,
 }
 
 
