@@ -139,4 +139,20 @@ Seven of the nodes that keep all history then ran out of room, and each exited w
 The audit of the store passed through block 5,099, in 829 s. Why it was so slow was not traced.
 
 Every episode but the forger's had been played. But no node gave the closing statements in the halt, so the judge cannot tell from this record whether acknowledged payments were kept. The run was not repeated.
-The check's disks leave too little slack for a slow machine, and that is not yet mended.
+The check's disks left too little slack for a slow machine, and now have 4 GB.
+
+## The check of release 0.4.1
+
+Testers found old balances and old holds that the check had not, and a second reader found three gaps.
+
+| Gap | Now |
+|---|---|
+| No full run rose to version 6, the default, or started there | The runs from 4 and 5 rise to it after their last era, so version 5 keeps all that it had. A fourth network starts at 6 on hosts that lose power. Raising first had been tried, and left no migration with power loss on version 5 |
+| CI migrated no network of version 5 or later | A short run migrates on 5, rises, and migrates on 6. It passed nine times of nine, at load averages of over 200 |
+| Only a restarted node's answers were held against the other nodes' heights, and with one block to spare | Rules 79 and 80 hold every node and gateway to the highest reported block |
+| No rule bounded a gateway's time, once its callers waited for 55 s | Rule 78 has the callers' first limit of 5 s. A release build took at most 2.5 s in 1,015 calls. Debug builds on starved cores took up to 19 s, so the rule is timed |
+
+Rule 68 stays timed. On starved cores a node archived an epoch in 2 to 30 s while the chain made one in 2 s, since that thread yields to all others. CI would fail at random.
+
+**A try on a machine with a load average of 300** (seed 4101) showed little. The links of a network on loopback pass through the driver, which then got no status for up to 12 s at a time.
+Both such networks got stuck, one with gaps of up to 40 s, and broke rules on time and progress but none on safety. The other two were ended unjudged.

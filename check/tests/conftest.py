@@ -1,4 +1,4 @@
-"""Two real runs, which the tests share."""
+"""Real runs. The tests share two of them."""
 
 import shutil
 import sys

@@ -8,7 +8,8 @@ from pathlib import Path
 
 from ..program import Stuck, tool
 
-IMAGE_BYTES = 2 << 30
+# Twice what the largest run writes, since the load goes on while a busy machine audits.
+IMAGE_BYTES = 4 << 30
 LOOP_MAJOR = 7
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2

@@ -44,9 +44,7 @@ async def play(f: Faults, forger: Forger, rounds: int) -> None:
         for opening in [changes.upgrade] * bool(f.net.outdated) + openings:
             await _play(f, opening)
         if rounds == 0:
-            if f.tap.genesis.version == 5:
-                await _play(f, changes.to_version_6)
-            f.tap.report(0, "no_migrations", {}, now(), {})
+            await _end_early(f)
             return
     playable = [*episodes.FAULTS, *episodes.TASKS, follow_payments, signer_failover]
     playable += episodes.NEED_DISKS if f.net.hosts.disks else []
@@ -62,11 +60,24 @@ async def play(f: Faults, forger: Forger, rounds: int) -> None:
                 await _play(f, ending)
     if f.net.hosts.disks:
         await _play(f, power_cut_with_signers)
+    if f.tap.genesis.version in (4, 5):
+        # This comes last, so that version 5 has all three eras.
+        await _play(f, changes.to_version_6)
+        await _play(f, storm)
     if f.net.prunes(f.net.archivers[0]):
         # By now the store has the nodes' only copy, so they must mend it from another node.
         await _play(f, archive.damaged_store)
     await _play(f, archive.inspect_the_store)
     await _play(f, forger.tempt)
+
+
+async def _end_early(f: Faults) -> None:
+    """From version 5, there is still one migration under that version, and one under the next."""
+    if f.tap.genesis.version == 5:
+        for change in (changes.to_hybrid, changes.to_version_6, changes.to_lattice):
+            await _play(f, change)
+    else:
+        f.tap.report(0, "no_migrations", {}, now(), {})
 
 
 async def _play(f: Faults, episode: Episode) -> None:
