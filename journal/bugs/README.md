@@ -144,6 +144,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Guests cost a node more than their limits say](guests-outgrow-their-limits.md)
 - [A halt just after a correction of the clocks was made up slowly](halt-after-a-clock-step.md)
 - [Seed 62043466: a halt for a block whose last holder has no keys](halt-for-a-keyless-holder.md)
+- [A halt in which all vote named no cause](halt-with-all-voting-named-no-cause.md)
 - [A handover that replaced all of a resumed node's keys held it back again](handover-ended-a-resume.md)
 - [A handover or a snapshot of lost blocks failed a true history](handover-of-lost-blocks.md)
 - [A handover gives a seat back to a dead process](handover-seats-a-dead-process.md)

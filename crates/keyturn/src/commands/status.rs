@@ -159,6 +159,13 @@ fn write_missing(network: &NetworkStatus, out: &mut String) -> fmt::Result {
             "It hears so few that the others may be committing without it. Ask another node too."
         )?;
     }
+    if network.halted && network.voting_weight >= network.needed_weight {
+        writeln!(
+            out,
+            "A quorum votes. If the halt lasts, the block that it has voted on may be only on a node \
+             that is down, as after standbys have taken over. Start such nodes, and keep their disks."
+        )?;
+    }
     if !network.missing.is_empty() {
         writeln!(out, "\nMissing")?;
     }
@@ -176,5 +183,26 @@ fn span(seconds: u64) -> String {
         0..120 => format!("{seconds} s"),
         120..7200 => format!("{} min {} s", seconds / 60, seconds % 60),
         _ => format!("{} h {} min", seconds / 3600, seconds % 3600 / 60),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_halt_in_which_a_quorum_votes_says_to_start_the_nodes_that_are_down() {
+        for (halted, voting, says_it) in [(true, 3, true), (true, 2, false), (false, 4, false)] {
+            let network = serde_json::from_value(json!({
+                "height": 9, "halted": halted, "quiet_ms": 9000, "cut_off": false, "follower": false,
+                "total_weight": 4, "needed_weight": 3, "voting_weight": voting, "unknown_weight": 0,
+                "missing": [], "unknown": [], "stranded": false, "time_is_behind": false,
+            }));
+            let mut out = String::new();
+            write_missing(&network.unwrap(), &mut out).unwrap();
+            assert_eq!(out.contains("keep their disks"), says_it, "{out}");
+        }
     }
 }
