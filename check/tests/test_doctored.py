@@ -735,6 +735,24 @@ def test_the_rule_fails(record: Record, rule: Rule, words: str, doctor: Doctor) 
     assert any(words in violation for violation in apply(rule, facts).violations)
 
 
+@pytest.mark.parametrize(
+    ("kind", "has_gap", "is_excused"),
+    [("failed_disk", True, True), ("failed_disk", False, False), ("pause", True, False)],
+)
+def test_only_a_gap_on_a_failed_disk_is_no_pruning(
+    record: Record, kind: str, has_gap: bool, is_excused: bool
+) -> None:
+    pruning = a_node_prunes_what_it_has_not_uploaded(record)
+    status = last(pruning, "status", lambda e: "headers" not in e.answer["earliest"])
+    height = status.answer["earliest"]["local_bodies"] - 1
+    gaps = [{"kind": "bodies", "from": height, "to": height}] * has_gap
+    doctored = answering(pruning, status, history_gaps=gaps)
+    doctored = with_fault(doctored, kind, [status.node], status.sent, status.done)
+    assert (
+        bool(apply(archives.prunes_only_what_is_stored, Facts(doctored)).violations) != is_excused
+    )
+
+
 def test_every_rule_has_a_doctored_record() -> None:
     """Those of version 5 have theirs in `test_version_5_run.py` and `test_gateways.py`."""
     later = {module.__name__ for module in (dates, handovers, seats, version_5)}

@@ -33,6 +33,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [The simulator waited for a change that was rightly postponed](calm-waited-for-a-lost-applicant.md)
 - [Certificates went while their only keeper was down](certificates-went-without-their-keeper.md)
 - [The fault check blamed a sound network](check-blamed-a-sound-network.md)
+- [The fault check took a failed read for pruning](check-took-a-failed-read-for-pruning.md)
 - [The check for edited references failed in silence](check-for-edited-references-was-off.md)
 - [The fault check split a line inside a memo](check-split-a-line-at-a-memo.md)
 - [A checkpoint hid a rollback](checkpoint-hid-a-rollback.md)

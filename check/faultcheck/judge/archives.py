@@ -38,6 +38,7 @@ def prunes_only_what_is_stored(facts: Facts, tally: Tally) -> None:
                 had, has = (e.answer["earliest"].get("local_bodies") or 0 for e in (before, status))
                 # A node that is not voting may have skipped those bodies by a snapshot.
                 has_pruned = has > had and before.answer["voting"] and status.answer["voting"]
+                has_pruned = has_pruned and not _cannot_read(facts, status, has - 1)
                 prunings += has_pruned
                 if height := max(status.answer.get("archived") or 0, has_pruned * (has - 1)):
                     with tally.case(status):
@@ -45,6 +46,13 @@ def prunes_only_what_is_stored(facts: Facts, tally: Tally) -> None:
                         require(is_kept, f"the store lacked some block up to {height}")
     tally.applies = tally.cases > 0
     tally.note = f"{prunings} prunings"
+
+
+def _cannot_read(facts: Facts, status: Exchange, height: int) -> bool:
+    """Whether the driver has failed the node's disk, and the node calls that body a gap."""
+    gaps = (it for it in status.answer.get("history_gaps", []) if it["kind"] == "bodies")
+    is_gap = any(it["from"] <= height <= it["to"] for it in gaps)
+    return is_gap and facts.timeline.overlaps(status, ["failed_disk"])
 
 
 def _whole_by(facts: Facts, report: Exchange) -> list[float]:
