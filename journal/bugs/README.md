@@ -247,6 +247,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [After the raise, a refused start of 0.3 costs the signing record](old-build-rewrites-the-record.md)
 - [One bit in an old handover stopped a node at every start](old-handover-stopped-a-node.md)
 - [A gateway of 0.4.0 rejected the resend of a paid transaction](old-gateway-rejected-a-resend.md)
+- [An old block made a gateway ready in a halt](old-block-made-a-gateway-ready.md)
 - [Old keys can forge a history, or take a laggard's seat](old-keys-forge-a-history.md)
 - [An old outcome was given as a reference's newest](old-outcome-below-a-gap.md)
 - [Old peers behind relays confirmed a stale node](old-peers-behind-relays.md)

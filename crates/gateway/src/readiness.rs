@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use keyturn_chain::AccountId;
 use keyturn_client::{Error, Light};
+use keyturn_payments::period::now_ms;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -81,7 +82,12 @@ impl Readiness {
         loop {
             let known = light.height();
             sleep(PROBE_PERIOD).await;
-            let outage = if light.height() > known { None } else { probe(light).await.err() };
+            // A request can verify a block long after it was made, also in a halt.
+            let is_new = light.newest().is_some_and(|block| {
+                let age = Duration::from_millis(now_ms().saturating_sub(block.time_ms));
+                block.height > known && age < 2 * PROBE_PERIOD
+            });
+            let outage = if is_new { None } else { probe(light).await.err() };
             match (std::mem::replace(&mut *self.outage.lock(), outage.clone()), outage) {
                 (None, Some(now)) => tracing::warn!(cause = now.body.error.message, "not ready"),
                 (Some(_), None) => tracing::info!("ready again"),

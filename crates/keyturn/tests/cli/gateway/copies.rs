@@ -1,6 +1,8 @@
 //! Whichever copies die, and however late a request is repeated, nothing is paid twice.
 
 use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use keyturn::localnet::{Init, free_ports};
@@ -164,4 +166,29 @@ fn known_limit_an_unknown_hold_is_not_called_pruned_beside_a_full_node() {
     let (status, answer) = gateway.get(&format!("/v1/holds/{:016x}{}", 100, "ab".repeat(24)));
     assert_eq!(status, 503, "{answer}");
     assert_ne!(answer["error"]["code"], "pruned", "those that have pruned outvote the full node");
+}
+
+#[test]
+fn a_copy_that_verifies_an_old_block_in_a_halt_stays_unready() {
+    let (sandbox, net) = with_bank(&quick(2));
+    let (order, refusal) = (orders(&sandbox), || Fault::Refuse(keyturn_api::ErrorCode::Pruned));
+    let is_cut = Arc::new(AtomicBool::new(false));
+    let mute = Relay::new(api(&net, 0), "statement|follow|/commits", refusal());
+    let node = Relay::new(&mute.url, "/v1/status", Fault::While(is_cut.clone(), refusal().into()));
+    let gateway = Gateway::start(&sandbox, &format!("--from bank --node {}", node.url));
+    let is_ready = || gateway.get("/readyz").0 == 200;
+    ok(gateway.pay(&order("tax", 1)));
+    is_cut.store(true, Ordering::Relaxed);
+    until("its probe fails", || !is_ready());
+    sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference rent");
+    net.kill(&[1]).unwrap();
+    let halt = now_ms();
+    until("the last block is old", || now_ms() > halt + 8000 && !is_ready());
+
+    assert_eq!(ok(gateway.pay(&order("rent", 1)))["outcome"], "settled");
+    let answered = now_ms();
+    until("two probes were due", || {
+        assert!(!is_ready(), "it is ready in a halt");
+        now_ms() > answered + 7000
+    });
 }
