@@ -357,7 +357,10 @@ async fn conclude(mut pending: Pending, valid: RangeInclusive<Height>) -> Ending
     match pending.answer().await {
         Answer::Committed(receipt) => Ending::Committed(receipt),
         Answer::Conflict(receipt) => Ending::Rival { receipt, valid },
-        Answer::Logged(proof) => Ending::Logged(Sent::logged(&proof.entry)),
+        Answer::Logged(proof) => match pending.rival_hold(&proof).await {
+            Some(receipt) => Ending::Rival { receipt, valid },
+            None => Ending::Logged(Sent::logged(&proof.entry)),
+        },
         Answer::Refused(error) => match error.api_code() {
             // A bulk is stale if it would outlive the hold on another member's reference. That member
             // has its answer by now, and is left out of the next.

@@ -108,7 +108,6 @@ impl Request<'_> {
     async fn new_keys(&self, light: &Light, account: &Account) -> Result<Option<Owner>> {
         let Some(NewKeys { keys, grants }) = &self.new_keys else { return Ok(None) };
         keyturn_client::require_unreplaced(light, keys).await?;
-        light.require_no_former_holder(account, keys).await?;
         if keys.sole().is_none() {
             require(light, Rule::JointAccounts, "an account of several holders")?;
         }
@@ -117,6 +116,7 @@ impl Request<'_> {
             let cause = "an account is as strong as its weakest holder, and may not get weaker";
             return Err(Error::Rejected(cause.into()));
         }
+        light.require_no_former_holder(account, keys).await?;
         match grants {
             None if is_frozen(light, account).await? => {
                 let remedy = "`account replace --new-keys` starts its recovery";

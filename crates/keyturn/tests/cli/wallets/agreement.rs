@@ -1,7 +1,7 @@
 //! A look-up, a repeat and a dry run agree with what the chain does.
 
 use keyturn::commands::block_on;
-use keyturn::localnet::Localnet;
+use keyturn::localnet::{Init, Localnet};
 use keyturn_api::ErrorCode;
 use keyturn_chain::{Action, Amount, Details, Pledge};
 use keyturn_client::{Paid, Payment, ReferenceText, Wallet};
@@ -10,9 +10,11 @@ use super::fates::{now, with_dated_bank};
 use super::files_of_payments::write;
 use super::{balance, shell, with_bank};
 use crate::current_state::frozen;
+use crate::history::{follower, status};
 use crate::operators::{activation, api, get, pass};
+use crate::paying::short_window;
 use crate::relay::{Fault, Relay};
-use crate::support::{Sandbox, quick};
+use crate::support::{Sandbox, quick, until, wait_blocks};
 
 const HOLD: &str = "transfer --from bank --to test:1 --amount 5 --hold 600 --reference H";
 
@@ -35,6 +37,23 @@ fn a_hold_keeps_its_answer_after_a_change_of_the_block_time_and_is_looked_up_wit
     assert_eq!(sandbox.run(get).0, 1);
     sandbox.ok(&format!("hold accept {} --from test:1", hold.as_str().unwrap()));
     assert_eq!([HOLD, get].map(|it| sandbox.ok(it)["state"].take()), ["accepted"; 2]);
+}
+
+#[test]
+fn a_hold_with_another_time_gets_the_first_though_the_node_that_takes_it_has_pruned_that() {
+    let (sandbox, net) = with_bank(&Init { body_blocks: Some(1), ..short_window(1) });
+    let (_, full) = follower(&sandbox, &net, "full", "");
+    let hold = "transfer --from bank --to test:1 --reference H --hold";
+    let first = sandbox.ok(&format!("{hold} 2000 --amount 1"));
+    wait_blocks(&net, 0, 45);
+    until("the follower has it", || {
+        status(&full).is_some_and(|it| Some(it.height.0) >= first["height"].as_u64())
+    });
+    super::sent_record::prune(&sandbox, &net);
+    let reader = Relay::new(full.url(), "/v1/transfers$|/v1/transfers?", Fault::Hang);
+    let again = format!("{hold} 1900 --timeout 150 --node {},{}", api(&net, 0), reader.url);
+    assert_eq!(sandbox.ok(&format!("{again} --amount 1"))["id"], first["id"]);
+    sandbox.fails("conflict", &format!("{again} --amount 2"));
 }
 
 #[test]
