@@ -166,6 +166,18 @@ def test_keys_that_held_an_account_for_a_while_do_not_get_it_back(network, clien
     network.run(*words)
 
 
+def test_a_holder_whose_removal_restored_the_first_keys_does_not_come_back(
+    network, client, bank, tmp_path
+):
+    eve = Wallet.create(tmp_path / "eve", "classical")
+    both = Wallet.create_joint(tmp_path / "both", 1, [bank.keys, eve.keys])
+    for keys in (both.keys, bank.keys):
+        client.submit_draft(client.draft_rekey(bank, keys).sign(bank, client.genesis))
+    words = ("--from", bank.directory, "--new-keys", both.directory, "--out", tmp_path / "out")
+    steps = [partial(client.draft_rekey, bank, both.keys), ("payment", "draft", *words)]
+    assert unrefused(network, steps) == []
+
+
 @pytest.mark.xfail(raises=pytest.fail.Exception, strict=True)
 def test_known_limit_keys_that_held_an_account_in_pruned_blocks_do_not_get_it_back(
     network, client, bank, tmp_path

@@ -360,11 +360,6 @@ impl Light {
     /// Refuses to give `account` back to a holder that it has replaced. Only its statement shows those,
     /// and stolen keys must be removable without that. So a long or pruned one only brings a warning.
     pub async fn require_no_former_holder(&self, account: &Account, new: &Owner) -> Result<()> {
-        let id = account.posting.account;
-        let firsts = self.accounts_of([account.keys.clone()].into_iter()).await?;
-        if firsts.iter().any(|(_, first)| *first == id) {
-            return Ok(());
-        }
         let former = match self.owners(account).await {
             Err(error) if error.is_pruned() => None,
             owners => owners?,
@@ -377,7 +372,7 @@ impl Light {
         };
         let is_back = |it| new.holders().contains(it) && !account.keys.holders().contains(it);
         if former.iter().flat_map(Owner::holders).any(is_back) {
-            return Err(replaced_by(id));
+            return Err(replaced_by(account.posting.account));
         }
         Ok(())
     }

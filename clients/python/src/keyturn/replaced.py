@@ -62,8 +62,6 @@ def check_no_former_holder(queries: Queries, account: Account, new: Owner) -> No
     Only its statement shows those, and stolen keys must be removable without that. So a long or
     pruned one only brings a warning.
     """
-    if any(it.account == account.id for it in _identities(queries, account, [account.keys])):
-        return
     joining = [it for it in new.holders if it not in account.keys.holders]
     if account.entries <= _MOST_ENTRIES:
         with unless_refused("pruned"):
