@@ -352,6 +352,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Repairs destroyed or hid intact bodies](repairs-destroyed-bodies.md)
 - [A repeated `genesis descriptor` left no signing record](repeated-descriptor-left-no-record.md)
 - [Three more ways in which replaced keys got an account](replaced-keys-again.md)
+- [A hold's repeat got `pruned` beside a node that had its block](repeated-hold-was-called-pruned.md)
 - [Replaced keys got accounts by four further ways](replaced-keys-came-back.md)
 - [A node whose lease had run out denied a payment](replaced-node-confirmed-reads.md)
 - [After a key's replacement the new node never voted](replaced-validator-never-votes.md)

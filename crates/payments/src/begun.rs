@@ -1,7 +1,7 @@
 //! This machine's notes of when files were begun. Once the rows of a file's first run are edited, the
 //! chain no longer ties that run to the file (journal/bugs/first-run-was-forgotten.md).
 //!
-//! A note is an empty file, named by a row's reference and the height of its file's first outcome.
+//! A note is an empty file, named by a row's reference and a height at which its file was being paid.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
@@ -35,12 +35,20 @@ impl Begun {
         notes.into_iter().filter(|(row, _)| rows.contains(row)).map(|(_, height)| height).min()
     }
 
-    /// Notes that the `open` rows are of a file that had an outcome at `first`.
+    /// Notes that the `open` rows are of a file that may have outcomes from `first` on.
     pub fn note(&self, open: &[Reference], first: Height) -> io::Result<()> {
         files::create_directory(&self.0, 0o700)?;
-        for row in open.iter().step_by(open.len().div_ceil(NOTED_ROWS).max(1)) {
-            File::create(self.0.join(format!("{row}-{}", first.0)))?;
-        }
+        self.paths(open, first).try_for_each(|path| File::create(path).map(drop))?;
         File::open(&self.0)?.sync_all()
+    }
+
+    /// Takes such a note back.
+    pub fn forget(&self, open: &[Reference], first: Height) {
+        self.paths(open, first).for_each(|path| drop(fs::remove_file(path)));
+    }
+
+    fn paths(&self, open: &[Reference], first: Height) -> impl Iterator<Item = PathBuf> {
+        let rows = open.iter().rev().step_by(open.len().div_ceil(NOTED_ROWS).max(1));
+        rows.map(move |row| self.0.join(format!("{row}-{}", first.0)))
     }
 }

@@ -31,7 +31,7 @@ pub(crate) async fn find(
         return Ok(found);
     }
     let rows = payroll.payments.iter().map(|it| it.reference);
-    let noted = notes.as_ref().and_then(|it| it.height(rows));
+    let noted = notes.as_ref().and_then(|it| it.height(rows)).filter(|&it| it <= tip);
     if let (Some(notes), Some(Some(first))) = (notes, first) {
         // A machine that cannot write its state still pays.
         drop(notes.note(&unsent, first));

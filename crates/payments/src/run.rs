@@ -8,6 +8,7 @@ use keyturn_chain::{AccountId, Details, Height, Outcome, Transfer};
 use keyturn_client::{Client, Fate, Light, Paid, Payer, Record, Search};
 use serde_json::{Value, json};
 
+use crate::begun::Begun;
 use crate::csv::{Recalled, recall};
 use crate::{Error, Forecast, Notice, Notify, Payroll, Purpose, Result, judge};
 
@@ -106,6 +107,11 @@ impl Run {
         assert!(self.stop.is_none(), "a run that is stopped sends nothing");
         self.has_begun_sending = true;
         let (client, known) = (Client::start_briefly(light.clone()), self.paid.clone());
+        // If it is cut short, only its open rows may be left to tie the paid ones to the file.
+        let notes = Begun::of(light, self.sender).filter(|_| self.purpose == Purpose::SignFile);
+        let open = self.payroll.payments.iter().zip(&known).filter(|(_, paid)| paid.is_none());
+        let (open, start) = (Vec::from_iter(open.map(|it| it.0.reference)), light.height().next());
+        notes.iter().for_each(|it| drop(it.note(&open, start)));
         let mut done =
             if self.purpose != Purpose::Submit { known.iter().flatten().count() } else { 0 };
         let note = |place: usize, paid: &Paid| {
@@ -127,6 +133,9 @@ impl Run {
             Sending::Signed(transfers) => client.pay_signed(transfers, payments, note).await,
         };
         self.paid = paid.map_err(Error::of_search)?.into_iter().map(Some).collect();
+        if self.paid.iter().all(|paid| record(paid).is_some()) {
+            notes.iter().for_each(|it| it.forget(&open, start));
+        }
         Ok(())
     }
 

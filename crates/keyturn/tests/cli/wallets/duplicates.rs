@@ -146,6 +146,24 @@ fn results_show_an_edited_row_though_no_other_row_is_paid() {
     assert_eq!(balance(&sandbox), 999, "it is paid again");
 }
 
+#[cfg(feature = "protocol-2")]
+#[test]
+fn a_killed_first_run_ties_its_paid_rows_to_the_file_though_all_are_edited() {
+    let (sandbox, net) = with_bank(&quick(1));
+    write_rows(&sandbox, &["PAY-A,1", "PAY-B,2"]);
+    let deaf = Relay::new(&net.network.apis()[0], "/v1/transfers", Fault::Hang);
+    let mut run = sandbox.keyturn(&format!("{PAY} --node {}", deaf.url)).spawn().unwrap();
+    crate::support::until("it sends", || !deaf.requests("/v1/transfers").is_empty());
+    run.kill().and_then(|()| run.wait()).unwrap();
+    // Two rows share a bulk, so this stands for the part of a long file that got through.
+    sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference PAY-A");
+    write_rows(&sandbox, &["Pay A,1", "PAY-B,2"]);
+    assert_stopped(&sandbox, &net.network.apis()[0], "may be a duplicate");
+    write_rows(&sandbox, &["PAY-A,1", "PAY-B,2"]);
+    sandbox.ok(PAY);
+    assert_eq!(balance(&sandbox), 997);
+}
+
 /// Pays one row, later a second, and then runs the file twice with the first reference edited.
 fn edit_the_first_run(options: &str, before_the_edit: fn(&Sandbox)) {
     let (sandbox, net) = with_bank(&short_window(1));
