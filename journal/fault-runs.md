@@ -139,7 +139,8 @@ Seven of the nodes that keep all history then ran out of room, and each exited w
 The audit of the store passed through block 5,099, in 829 s. Why it was so slow was not traced.
 
 Every episode but the forger's had been played. But no node gave the closing statements in the halt, so the judge cannot tell from this record whether acknowledged payments were kept. The run was not repeated.
-The check's disks left too little slack for a slow machine, and now have 4 GB.
+The check's disks left too little slack for a slow machine, and now have 4 GB. No rule bounds an audit's time, so one as slow would now pass.
+It is still untraced. In three later runs with a light load, the store's audit of about 2,300 blocks took 4, 4 and 36 s. The driver itself serves that store, so a busy driver is a suspect.
 
 ## The check of release 0.4.1
 
@@ -147,7 +148,7 @@ Testers found old balances and old holds that the check had not, and a second re
 
 | Gap | Now |
 |---|---|
-| No full run rose to version 6, the default, or started there | The runs from 4 and 5 rise to it after their last era, so version 5 keeps all that it had. A fourth network starts at 6 on hosts that lose power. Raising first had been tried, and left no migration with power loss on version 5 |
+| No full run rose to version 6, the default, or started there | The run from 5 rises to it after its last era, and then meets the forger and has its store audited. The run from 4 did so at first too, and passed from release 0.3, but that left those steps with no run on version 5. A fourth network starts at 6 on hosts that lose power. Raising first had been tried, and left no migration with power loss on version 5 |
 | CI migrated no network of version 5 or later | A short run migrates on 5, rises, and migrates on 6. It passed nine times of nine, at load averages of over 200 |
 | Only a restarted node's answers were held against the other nodes' heights, and with one block to spare | Rules 79 and 80 hold every node and gateway to the highest reported block |
 | No rule bounded a gateway's time, once its callers waited for 55 s | Rule 78 has the callers' first limit of 5 s. A release build took at most 2.5 s in 1,015 calls. Debug builds on starved cores took up to 19 s, so the rule is timed |

@@ -120,7 +120,7 @@ def _parser() -> argparse.ArgumentParser:
         type=int,
         choices=(1, 4, 5, 6),
         default=5,
-        help="1 rises to 4, and 4 and 5 rise to 6",
+        help="1 rises to 4, 4 to 5, and 5 to 6",
     )
     run.add_argument("--from-release", type=Path, help="an earlier `keyturn`, to upgrade from")
     run.add_argument("--gateway-rate", type=float, default=6, help="stories a second; 0 for none")

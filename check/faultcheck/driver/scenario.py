@@ -60,8 +60,8 @@ async def play(f: Faults, forger: Forger, rounds: int) -> None:
                 await _play(f, ending)
     if f.net.hosts.disks:
         await _play(f, power_cut_with_signers)
-    if f.tap.genesis.version in (4, 5):
-        # This comes last, so that version 5 has all three eras.
+    if f.tap.genesis.version == 5:
+        # This comes late, so that version 5 has all three eras. A run from 4 plays the rest on it too.
         await _play(f, changes.to_version_6)
         await _play(f, storm)
     if f.net.prunes(f.net.archivers[0]):
