@@ -8,4 +8,6 @@
 
 **Fix.** The command succeeds only once the chain shows one of the two. It gives a running node 20 blocks for that, and then fails and says to start the node or put the file back.
 
-**Test.** `register_passes_a_lost_rotation_only_if_the_node_has_declined_it`.
+**A hole in it,** by a further tester: before the cut-off the lost key is only registered, and the command passed. It now fails there too if the node does not vote. A node that stops after the command can still have the key take force, and a follower that cannot see the node lets it pass.
+
+**Tests.** `register_passes_a_lost_rotation_only_if_the_node_has_declined_it` and `register_passes_no_lost_rotation_of_a_stopped_node_before_the_cut_off`.

@@ -124,16 +124,35 @@ impl OperatorClient {
         scheme: Scheme,
     ) -> Result<()> {
         let files = self.files(scheme)?;
-        let is_lost = |key: &&KeyView| {
-            (key.scheme, key.state) == (scheme, KeyState::Scheduled) && is_missing(key, &files)
+        let lost = |state| {
+            own.keys
+                .iter()
+                .find(|it| (it.scheme, it.state) == (scheme, state) && is_missing(it, &files))
         };
-        let Some(lost) = own.keys.iter().find(is_lost) else { return Ok(()) };
-        if own.keyed && view.version.has(Rule::DeclinedKeys) {
+        let can_decline = own.keyed && view.version.has(Rule::DeclinedKeys);
+        if can_decline && lost(KeyState::Registered).is_some() {
+            self.require_node_to_decline(scheme).await?;
+        }
+        let Some(lost) = lost(KeyState::Scheduled) else { return Ok(()) };
+        if can_decline {
             return self.await_turning_from(lost, view.height).await;
         }
         let cause = format!(
             "the next committee has a key of {scheme} that this home lacks, and no other can take its \
              place. Put its file back, or ask for new keys with `key replace`"
+        );
+        Err(failure(REFUSED, cause))
+    }
+
+    /// Before the cut-off there is nothing to decline yet, and the node may have reported the lost key.
+    async fn require_node_to_decline(&self, scheme: Scheme) -> Result<()> {
+        let members = self.link.validators().await?.validators;
+        if members.iter().any(|it| it.validator == self.validator && (it.voting || it.unknown)) {
+            return Ok(());
+        }
+        let cause = format!(
+            "a key of {scheme} that this home lacks is registered, and can take force unless its node \
+             declines that. Start the node, or put the file back"
         );
         Err(failure(REFUSED, cause))
     }

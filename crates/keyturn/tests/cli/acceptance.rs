@@ -114,6 +114,21 @@ fn register_passes_a_lost_rotation_only_if_the_node_has_declined_it() {
 }
 
 #[test]
+fn register_passes_no_lost_rotation_of_a_stopped_node_before_the_cut_off() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { epoch_blocks: Some(10_000), ..quick(4) });
+    let own = format!("--home net/node3 --scheme ed25519 --node {}", api(&net, 0));
+    let votes = || get(&net, 0, "/v1/validators")["validators"][3]["voting"] == true;
+    sandbox.ok(&format!("key rotate {own}"));
+    fs::remove_file(sandbox.path("net/node3/keys/ed25519.1.key")).unwrap();
+    let register = format!("key register {own}");
+    until("it passes beside a node that runs", || sandbox.run(&register).0 == 0);
+    net.kill(&[3]).unwrap();
+    until("it is missed", || !votes());
+    assert!(sandbox.fails("refused", &register).contains("Start the node"));
+}
+
+#[test]
 fn a_switch_is_on_time_although_three_of_ten_nodes_die_after_the_cut_off() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&of_version_5(10, 100));
