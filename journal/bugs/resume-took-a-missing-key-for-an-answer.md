@@ -16,6 +16,8 @@
 
 **Its cost.** A script that resumes a network whose validators were all restored needs `--at`, which release 0.4.0 did not ask for there. Its guide's own example gives `--at`.
 
-**What stays.** Over a third of the weight that votes, since that has a member of every quorum, and a lone validator, who has no other operator to ask. We did not take "all others vote" for enough: beside a validator that is a quorum alone, one old machine would pass again.
+**A fourth way.** That fix still let a lone validator through, as one with no other operator to ask. A further tester restored the founder of a grown network from a backup of the time when it was alone, and a script's `resume` replaced a receipt's block. The committee of its last block is just what a restored node cannot vouch for, and its `peers` need not name later members. So that path is deleted too, and a script gives `--at` for a lone validator. `a_lone_validator_that_is_moved_by_copying_goes_on_once_it_is_resumed` shows it.
+
+**What stays.** Over a third of the weight that votes, since that has a member of every quorum.
 
 **Test.** `a_script_resumes_no_node_that_hears_only_an_old_machine_of_another`.

@@ -185,13 +185,12 @@ async fn settled_network(node: &Node) -> Result<NetworkStatus> {
 
 /// Every quorum includes one of any validators that weigh over a third. So if that many vote here, no
 /// block can be replaced that the others have committed. A node that does not vote shows nothing, since
-/// it may be a machine that its validator has left. A lone validator has no other operator to ask.
+/// it may be a machine that its validator has left. Nor does being alone, since others may have joined.
 fn require_no_later_block(network: &NetworkStatus) -> Result<()> {
-    let is_alone = network.missing.iter().any(|it| it.weight == network.total_weight);
-    if is_alone || 3 * network.voting_weight.0 > network.total_weight.0 {
+    if 3 * network.voting_weight.0 > network.total_weight.0 {
         return Ok(());
     }
-    let cause = "validators that do not vote here may hold later blocks, so the node is not resumed. \
+    let cause = "too few validators vote here to rule out later blocks, so the node is not resumed. \
                  Start any that are down, or name the chain's last block with --at, as all operators confirm it";
     Err(failure("refused", cause))
 }

@@ -6,7 +6,9 @@ use keyturn::localnet::Localnet;
 
 use crate::full_disk::with_own_mounts;
 use crate::signer::succeed;
-use crate::support::{Sandbox, height, quick, reason, start_until_voting, until, wait_blocks};
+use crate::support::{
+    Sandbox, height, quick, reason, resume, start_until_voting, until, wait_blocks,
+};
 
 fn shell(sandbox: &Sandbox, script: &str) {
     let mut command = sandbox.command("sh");
@@ -45,7 +47,7 @@ fn a_backup_from_before_the_launch_begins_no_second_chain_unless_it_is_resumed()
     net.start(&[0]).unwrap();
     await_held_back(&net, 0);
     assert_eq!(height(&net, 0), 0);
-    sandbox.ok("resume --home net/node0");
+    sandbox.ok(&resume(&net, 0));
     wait_blocks(&net, 0, 3);
 }
 

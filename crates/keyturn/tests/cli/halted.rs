@@ -5,7 +5,7 @@ use std::fs;
 use keyturn_store::KnownKeys;
 
 use crate::history::{new_home, start_home, status, stop_home};
-use crate::support::{Sandbox, height, quick, reason, until, wait_blocks};
+use crate::support::{Sandbox, height, quick, reason, resume, until, wait_blocks};
 
 #[test]
 fn a_follower_that_was_started_in_a_halt_can_be_exported_and_audited() {
@@ -54,7 +54,7 @@ fn a_node_that_has_voted_on_blocks_that_nobody_has_says_so() {
     fs::remove_file(data.join("signing.record")).unwrap();
     net.start(&[0]).unwrap();
     until("it is held back", || reason(&net, 0).is_some_and(|why| why.starts_with("held back")));
-    sandbox.ok("resume --home net/node0");
+    sandbox.ok(&resume(&net, 0));
     wait_blocks(&net, 0, 3);
 }
 

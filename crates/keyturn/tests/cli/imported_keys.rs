@@ -9,7 +9,7 @@ use keyturn_store::KnownKeys;
 use crate::history::{new_home, start_home, status, stop_home};
 use crate::operators::pass;
 use crate::support::{
-    Sandbox, height, quick, reason, start_until_voting, until, version_4, wait_blocks,
+    Sandbox, height, quick, reason, resume, start_until_voting, until, version_4, wait_blocks,
 };
 
 const OLD: &str = "net/node3";
@@ -185,7 +185,7 @@ fn replacement_needs_a_resume(version: keyturn_crypto::ProtocolVersion) -> bool 
     let handover = height(&net, 0);
     until("it decides", || is_held_back() || height(&net, 0) > handover);
     let was_held_back = is_held_back();
-    sandbox.ok("resume --home net/node0");
+    sandbox.ok(&resume(&net, 0));
     wait_blocks(&net, 0, 5);
     // From then on, a power cut needs no operator.
     net.kill(&[0]).unwrap();

@@ -8,7 +8,7 @@ use keyturn::localnet::free_ports;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::signer::succeed;
-use crate::support::{Sandbox, quick, reason, start_until_voting, until, wait_blocks};
+use crate::support::{Sandbox, quick, reason, resume, start_until_voting, until, wait_blocks};
 
 /// Runs `words` as the first process of new namespaces. All in them ends with that process.
 fn contained(sandbox: &Sandbox, namespaces: &[&str], words: &[&str]) -> Command {
@@ -74,8 +74,8 @@ fn a_node_is_resumed_from_another_container() {
     fs::remove_file(sandbox.path("net/node0/data/signing.record")).unwrap();
     net.start(&[0]).unwrap();
     until("it is held back", || reason(&net, 0).is_some_and(|it| it.starts_with("held back")));
-    let url = &net.network.validators[0].api;
-    succeed(contained(&sandbox, &[], &["keyturn", "resume", "--home", "net/node0", "--node", url]));
+    let command = format!("keyturn {} --node {}", resume(&net, 0), net.network.validators[0].api);
+    succeed(contained(&sandbox, &[], &Vec::from_iter(command.split(' '))));
     wait_blocks(&net, 0, 3);
 }
 

@@ -221,6 +221,8 @@ fn a_lone_validator_that_is_moved_by_copying_goes_on_once_it_is_resumed() {
     until("it is held back", || reason(&net, 0).is_some_and(|it| it.starts_with("held back")));
     let last = ask(async { Ok(net.node(0)?.status().await?) }).unwrap();
     let (height, hash) = (last.height, last.hash);
+    // For all that a script knows, the copy is from before other validators joined.
+    assert!(sandbox.fails("refused", "resume --home net/node0").contains("--at"));
     for other in [format!("{}:{hash}", height.next()), format!("{height}:{}", last.network)] {
         let refusal = sandbox.fails("refused", &format!("resume --home net/node0 --at {other}"));
         assert!(refusal.contains(&format!("{height}:{hash}")), "{refusal}");

@@ -213,6 +213,12 @@ pub fn reason(net: &Localnet, index: usize) -> Option<String> {
     status.map_or_else(|error| Some(error.to_string()), |status| status.reason)
 }
 
+/// The command that resumes validator `index` at its own last block.
+pub fn resume(net: &Localnet, index: usize) -> String {
+    let last = ask(async { Ok(net.node(index)?.status().await?) }).unwrap();
+    format!("resume --home net/node{index} --at {}:{}", last.height, last.hash)
+}
+
 /// A process that is killed when this is dropped.
 pub struct Killed(pub std::process::Child);
 

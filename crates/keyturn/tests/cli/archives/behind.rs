@@ -7,9 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use super::*;
 use crate::history::copy;
-use crate::support::start_until_voting;
-
-const RESUME: &str = "resume --home net/node0";
+use crate::support::{resume, start_until_voting};
 
 fn headers(sandbox: &Sandbox, epoch: u64) -> PathBuf {
     object(sandbox, "history", "headers", epoch)
@@ -65,7 +63,7 @@ fn a_snapshot_from_before_the_archives_end_is_held_back_and_stays_so() {
     fs::remove_dir_all(sandbox.path("net/node0")).unwrap();
     sandbox.snapshot("old", "net/node0");
     let last = start_held_back(&net).height;
-    assert!(sandbox.fails("refused", RESUME).contains("later blocks"));
+    assert!(sandbox.fails("refused", &resume(&net, 0)).contains("later blocks"));
     net.down().unwrap();
     fs::rename(sandbox.path("history"), sandbox.path("away")).unwrap();
     assert_eq!(start_held_back(&net).height, last);
@@ -120,7 +118,7 @@ fn resume_is_refused_if_the_newest_headers_are_rotten_or_cannot_be_read() {
         await_status(&net.node(0).unwrap(), "it has looked", |now| {
             now.archive_trouble.as_deref() != Some(keyturn_node::ARCHIVE_IS_UNREAD)
         });
-        let refusal = sandbox.fails("refused", RESUME);
+        let refusal = sandbox.fails("refused", &resume(&net, 0));
         assert!(refusal.contains("later blocks") && refusal.contains("archive.id"), "{refusal}");
         net.down().unwrap();
     }
@@ -133,7 +131,7 @@ fn resume_is_refused_while_the_archive_is_away_and_its_way_on_works() {
     let node = net.node(0).unwrap();
     fs::rename(sandbox.path("history"), sandbox.path("away")).unwrap();
     start_held_back(&net);
-    let refusal = sandbox.fails("refused", RESUME);
+    let refusal = sandbox.fails("refused", &resume(&net, 0));
     net.down().unwrap();
 
     for file in ["archive.id", "data/archive.roots"] {
@@ -144,7 +142,7 @@ fn resume_is_refused_while_the_archive_is_away_and_its_way_on_works() {
     net.home(0).write_config(&Config { archive, ..net.home(0).config().unwrap() }).unwrap();
     start_held_back(&net);
     await_status(&node, "it has looked", |now| now.archive_trouble.is_none());
-    sandbox.ok(RESUME);
+    sandbox.ok(&resume(&net, 0));
     await_status(&node, "it uploads", |now| now.archived > Some(Height(lost.start() * 10)));
     net.down().unwrap();
     sandbox.ok(&format!("{AUDIT} --archive new"));
@@ -228,7 +226,7 @@ fn the_certificates_of_an_unfinished_upload_give_way_to_the_true_ones() {
     remove_headers(&sandbox, lost);
     start_held_back(&net);
     await_status(&node, "it has looked", |now| now.archive_trouble.is_none());
-    sandbox.ok(RESUME);
+    sandbox.ok(&resume(&net, 0));
     await_status(&node, "it is archived", |now| now.archived >= Some(end));
     net.down().unwrap();
     sandbox
@@ -245,7 +243,7 @@ fn resume_goes_by_what_the_archive_has_when_it_is_asked() {
     start_held_back(&net);
     await_status(&node, "it has looked", |now| now.archive_trouble.is_none());
     copy(&sandbox, "later/.", "history/manifests");
-    assert!(sandbox.fails("refused", RESUME).contains("later blocks"));
+    assert!(sandbox.fails("refused", &resume(&net, 0)).contains("later blocks"));
     assert!(!status(&node).unwrap().voting);
 }
 
@@ -302,7 +300,7 @@ fn resume_does_not_wait_behind_a_read_that_hangs() {
     assert!(sandbox.command("mkfifo").arg(&accounts).status().unwrap().success());
     start_held_back(&net);
     await_status(&net.node(0).unwrap(), "it has looked", |now| now.archive_trouble.is_none());
-    sandbox.ok(RESUME);
+    sandbox.ok(&resume(&net, 0));
     assert!(!accounts.is_file(), "it has waited until that read was given up");
 }
 
@@ -313,12 +311,14 @@ fn a_request_to_resume_lapses_when_its_command_fails() {
     let node = net.node(0).unwrap();
     let closed = gate.lock().unwrap();
     until("a request is made and withdrawn", || {
-        sandbox.fails("timeout", &format!("{RESUME} --timeout 2")).contains("is withdrawn")
+        sandbox
+            .fails("timeout", &format!("{} --timeout 2", resume(&net, 0)))
+            .contains("is withdrawn")
     });
     drop(closed);
     std::thread::sleep(std::time::Duration::from_secs(2));
     assert!(!await_status(&node, "it answers", |_| true).voting);
-    sandbox.ok(RESUME);
+    sandbox.ok(&resume(&net, 0));
 }
 
 #[test]

@@ -31,12 +31,12 @@ fn a_node_that_is_behind_its_archive_is_not_resumed_and_never_writes_over_that_h
     await_status(&node, "it is held back", |now| {
         now.reason.as_ref().is_some_and(|it| it.starts_with("held back"))
     });
-    sandbox.fails("refused", "resume --home net/node0");
+    sandbox.fails("refused", &crate::support::resume(&net, 0));
     await_status(&node, "it is held back, and says what its archive has", |now| {
         now.reason.as_ref().is_some_and(|it| it.starts_with("held back"))
             && is_troubled(&format!("up to {}", before["blocks"]))(now)
     });
-    assert!(sandbox.fails("refused", "resume --home net/node0").contains("keyturn restore"));
+    assert!(sandbox.fails("refused", &crate::support::resume(&net, 0)).contains("keyturn restore"));
     net.down().unwrap();
 
     fs::remove_dir_all(sandbox.path("net/node0")).unwrap();

@@ -150,7 +150,8 @@ fn pays(sandbox: &Sandbox, node: &Node, should: bool) -> bool {
             || (!should && began.elapsed() > patience)
     });
     until("it has looked over its archive", || {
-        let (code, answer) = sandbox.run(&format!("resume --home net/node0 {timeout}"));
+        let at = status(node).map_or(String::new(), |it| format!("--at {}:{}", it.height, it.hash));
+        let (code, answer) = sandbox.run(&format!("resume --home net/node0 {at} {timeout}"));
         code == 0 || !should || !answer.to_string().contains("once it has looked")
     });
     let has_paid = sandbox.run(&format!("{PAY} later --node {} {timeout}", node.url())).0 == 0;

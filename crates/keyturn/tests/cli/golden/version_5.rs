@@ -47,7 +47,8 @@ fn resumed(sandbox: &Sandbox) -> Running {
     node.until("it is held back", |it| {
         it.reason.as_ref().is_some_and(|it| it.starts_with("held back"))
     });
-    ok(sandbox, "resume --home home");
+    let last = crate::history::status(&node.api).unwrap();
+    ok(sandbox, &format!("resume --home home --at {}:{}", last.height, last.hash));
     node.until("it commits", |status| status.voting && status.height > Height(123));
     node
 }
