@@ -36,20 +36,25 @@ A tester found [seven holes](bugs/holes-in-the-claims-of-transactions.md) in and
 |---|---|
 | In the payment's memo | Release 0.4.0 knows a resend only by the exact memo, or by its own directory |
 | In the claim's memo | It was lost whenever another order had the claim's reference. A claim could also not be told from any other payment of 0 |
-| In a second claim, under a reference of its own | It would serve only version 5, where every `TxId` that 0.4.0 has paid is unmarked anyway |
-| In the payment's memo, after version 5 | Chosen, for a `TxId` as for a UETR. So a network that stays on version 5 has no marks, which the first claims did give it |
+| In the payment's memo, after version 5 | Chosen, for a `TxId` as for a UETR. Alone, it took the guard from networks on version 5, as a second reader pointed out |
+| In a second claim, under a reference that nothing else uses | Chosen for a `TxId` on version 5. Its id covers the mark, so a resend is checked with no block. It counts only against a payment in a later block |
 
-Another mark gives `AM05` only if both transactions have no UETR, and each has an `EndToEndId` of its own. Otherwise it gives 409, since release 0.4.0 let a resend mend a name, or change the `EndToEndId` under a UETR.
+Another mark in a memo gives `AM05` only if both transactions have no UETR, and each has an `EndToEndId` of its own. Otherwise it gives 409, since release 0.4.0 let a resend mend a name, or change the `EndToEndId` under a UETR.
+A claim's id does not show what its mark covers, so another one there gives 409. An unpaid transaction that finds another's mark is cancelled, since its payment would pass for that one's.
 
 ## Cost
 
-A transaction that makes a claim takes two blocks in place of one, two entries of the log, and one rejected entry in the statement. The rate of such messages was not measured.
+A transaction that makes a claim takes two blocks in place of one, two entries of the log, and one rejected entry in the statement. On version 5 the mark takes one more of each. The rate of such messages was not measured.
+On a network that began before version 6, each message also asks the log for [names in quotes](bugs/holes-in-the-claims-of-transactions.md#the-second-tester).
 A transaction that meets a payment under another spelling never gets a status, even if the amounts differ. Release 0.4.0 paid it, and its gateways still do.
 
 ## What remains
 
-A payment with no mark cannot be told from another with its reference, amount and bank, since the chain has nothing else of it. Those are all payments of JSON, and all up to version 5.
+A payment with no mark cannot be told from another with its reference, amount and bank, since the chain has nothing else of it. Those are all payments of 0.4.0 or of JSON, and those with a UETR up to version 5.
 A date does not help, since a bank may date a resend anew.
+A halted node does not say that such a payment has no mark, so its resend then gets 503 if it has no UETR. Going on without the answer would call another payment settled. `known_limit_a_transaction_of_release_0_4_keeps_its_status_in_a_halt` shows it.
+
+Those payments have no claim either, so the command line and the libraries pay them again under the short spelling, as in 0.4.0. A claim at each resend would cover only those that are resent. `known_limit_a_transfer_meets_a_transaction_that_has_no_claim` shows it.
 
 The command line, the libraries and gateways of 0.4.0 show the claim under the short spelling, as a rejected payment of 0 with the memo `pacs.008`. The released ones cannot be changed.
 For the others, each look-up and each conflict of both clients would have to follow a claim to another reference, and a receipt would then not match the reference that was asked for. That was not built.

@@ -10,7 +10,7 @@
 |---|---|---|
 | A transaction got `ACSC` from a JSON payment under the short BIC, and left its own reference free. A look-up called it unpaid, and a retry under that reference paid again | It gets 409, which names that payment and its reference | `a_transaction_has_no_status_from_a_payment_under_another_spelling` |
 | The same with the spellings swapped, which reading showed | A gateway takes both forms of a head office's BIC for one name, whatever the memo | `a_transaction_that_a_payment_under_its_own_reference_settles_is_not_paid_under_its_short_bic` |
-| A rejected JSON payment under the claim's reference left the transaction with no mark. Another with that `TxId` got `ACSC` unpaid | The mark is in the payment, from version 6 | `a_transaction_has_its_mark_though_a_rejected_payment_has_its_short_bic` |
+| A rejected JSON payment under the claim's reference left the transaction with no mark. Another with that `TxId` got `ACSC` unpaid | It gets 409, and no mark depends on that reference | `a_transaction_is_not_paid_after_a_rejection_under_its_short_bic` |
 | A paid transaction with no `EndToEndId`, resent with a mended name, got `RJCT` | It gets 409, since it may as well be another payment | `a_paid_transaction_with_a_mended_name_is_not_rejected` |
 | After another client's payment of 0, a gateway answered `undecided` for good, and its look-up could show another payment | A claim is known by its id | `another_clients_payment_of_nothing_is_no_claim` |
 | The new payment `inv/7` got `pruned` once the unrelated `INV/7` was pruned | It is paid, as in release 0.4.0. A head office's BIC needs no block to be refused. But [a member id in another case](bic-in-another-case-pays-again.md) now passes once the block is gone | `a_pruned_payment_stops_its_namesake_only_if_that_has_a_bic` |
@@ -19,3 +19,17 @@
 **Open.** A gateway of 0.4.0 shows the claim's rejection for a transaction that a later one has paid, and [so does the command line](../claims-of-transactions.md#what-remains).
 
 The same tester showed that `payment submit` of a second draft with no reference said that a hold was made, though that had expired. That has nothing to do with claims, and [is fixed](second-draft-of-an-expired-hold.md).
+
+## The second tester
+
+A tester of payments and a second reader then tried that fix.
+
+| What happened | Cause | Fix | Test |
+|---|---|---|---|
+| On version 5, another payment under an old `TxId` got `ACSC` again | The fix had dropped the mark there | A claim of its own carries it | `another_payment_under_a_txid_of_version_5_is_not_settled_before_or_after_the_raise` |
+| Another payment under an old UETR got `ACSC` if either had no `EndToEndId` | It had no mark | The customers count, as for a `TxId` | `from_version_6_another_payment_under_an_old_uetr_is_not_called_settled` |
+| A transaction was paid after a rejection or a cancellation under its short BIC, which a look-up then showed | Rejected orders were passed over | Any order there but a claim gives 409 | `a_transaction_is_not_paid_after_a_rejection_under_its_short_bic` |
+| A UETR that 0.4.0 had paid in quotes was paid again by its transaction | Only the JSON route asked for that spelling | It is one more alias | `a_transaction_meets_what_release_0_4_paid_under_its_name_in_quotes` |
+| The unpaid `inv/7` was called settled, since `INV/7` had the memo `INV 7 ACME` | Only the memo's shape counted | It needs a listed currency and the order's digits | `a_namesake_is_no_transaction_for_a_memo_that_only_has_its_shape` |
+| In a halt, the repeat of `inv/7` got 503 | One read asked for an absent spelling too | Its own reference comes first | `the_repeat_of_a_payment_with_a_slash_gets_its_outcome_in_a_halt` |
+| In a halt, five resends at once took up to 32 s | They waited in turn for a read of the currency | Those that wait together share its failure | None, since tests assert no speed |

@@ -8,3 +8,9 @@
 The first try still failed for a transaction with no UETR. It asked for the other spellings in the same read, and a halted node answers only if it has all that is asked for. Those now come second.
 
 **Test.** `a_paid_transaction_keeps_its_status_in_a_halt`.
+
+## What remains
+
+The test of [a related fix](holes-in-the-claims-of-transactions.md#the-second-tester) showed that the repeat of any JSON payment gets its outcome 7 s into a halt, and 504 after 13 s. Release 0.4.0 does the same. The likely cause is that the client sends no order to a node that is not ready, and learns an earlier outcome only by sending. That was not traced. The answer is safe, since the caller sends the same again.
+
+**Expected to fail:** `known_limit_a_repeat_gets_its_outcome_late_in_a_halt`.

@@ -23,8 +23,14 @@ pub fn check(input: &[u8]) {
         .insert("BBBBFRPP", None, "ab".repeat(32).parse().expect("it is an id"))
         .expect("it is new");
     let now = "2027-01-05T00:00Z[UTC]".parse().expect("it is a time");
-    let plan = Scheme { currency, directory: &directory, now, version: ProtocolVersion::newest() }
-        .plan(&message);
+    let plan = Scheme {
+        currency,
+        directory: &directory,
+        now,
+        version: ProtocolVersion::newest(),
+        first_version: ProtocolVersion::V5,
+    }
+    .plan(&message);
     let Ok(plan) = plan else { return };
     let (mut seen, mut paid) =
         (HashSet::new(), plan.iter().filter(|it| it.action != Action::Cancel));

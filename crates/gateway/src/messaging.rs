@@ -16,8 +16,8 @@ use crate::refusal::{Answer, Refusal};
 
 pub struct Messaging {
     asset: AssetId,
-    /// The asset's terms, and when the read began that gave them.
-    terms: Mutex<(Option<AssetTerms>, Instant)>,
+    /// What the last read of the asset's terms gave, and when it began.
+    terms: Mutex<(Answer<Option<AssetTerms>>, Instant)>,
     /// The currency that the operator has named.
     given: Option<String>,
     pub(crate) directory: Arc<Directory>,
@@ -35,7 +35,7 @@ impl Messaging {
         }
         Ok(Self {
             asset,
-            terms: Mutex::new((terms, Instant::now())),
+            terms: Mutex::new((Ok(terms), Instant::now())),
             given: given.map(str::to_owned),
             directory: directory.map(read).transpose()?.unwrap_or_default().into(),
         })
@@ -47,12 +47,15 @@ impl Messaging {
         let asked = Instant::now();
         let terms = in_time(async {
             let mut known = self.terms.lock().await;
-            if known.0.is_none() && known.1 <= asked {
+            if !matches!(known.0, Ok(Some(_))) && known.1 <= asked {
                 let began = Instant::now();
-                light.tip().await?;
-                *known = (light.asset_terms(self.asset).await?, began);
+                let read = async {
+                    light.tip().await?;
+                    Ok(light.asset_terms(self.asset).await?)
+                };
+                *known = (read.await, began);
             }
-            Ok(known.0)
+            known.0.clone()
         });
         self.currency_of(terms.await?)
     }
@@ -64,7 +67,7 @@ impl Messaging {
         id: AccountId,
         height: Height,
     ) -> Answer<Currency> {
-        let known = self.terms.try_lock().ok().and_then(|it| it.0);
+        let known = self.terms.try_lock().ok().and_then(|it| *it.0.as_ref().ok()?);
         self.currency_of(match known {
             None => in_time(async { Ok(light.terms_since(id, height).await?) }).await?,
             known => known,

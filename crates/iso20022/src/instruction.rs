@@ -4,6 +4,7 @@ use keyturn_chain::{
     AccountId, Action, Amount, Details, Height, Order, Outcome, Reason, Reference, TransferId,
 };
 
+use crate::Claim;
 use crate::directory::Agent;
 use crate::due::Deadline;
 use crate::report::{Code, Fault, Status};
@@ -14,10 +15,12 @@ use crate::summary::{Mark, Summary};
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Instruction {
     pub reference: Reference,
-    /// The references of other spellings of its `AGENT/TXID`. A payment under one may be this transaction.
+    /// The references of other spellings of its name. An order under one may be this transaction.
     pub aliases: Vec<Reference>,
-    /// The alias that a [claim](crate::Claim) must take before its own order is sent.
-    pub claim: Option<Reference>,
+    /// What must have an outcome before its own order is sent, in order.
+    pub claims: Vec<Claim>,
+    /// The claim that has the mark of a payment up to protocol version 5, if it can meet one.
+    pub marking: Option<Claim>,
     pub action: Action,
     pub details: Details,
     /// Why it is cancelled.
@@ -71,9 +74,25 @@ impl Instruction {
     /// Makes it a cancellation, since its deadline has come. One with no deadline stays as it is.
     pub fn expire(&mut self) {
         if let Some(deadline) = self.deadline.take() {
-            (self.action, self.details) = (Action::Cancel, Details::NONE);
-            self.fault = Some(deadline.fault);
+            self.cancel(deadline.fault);
         }
+    }
+
+    fn cancel(&mut self, fault: Fault) {
+        (self.action, self.details, self.deadline) = (Action::Cancel, Details::NONE, None);
+        self.fault.get_or_insert(fault);
+    }
+
+    /// Makes it a cancellation, since its payment would have another transaction's mark.
+    pub fn give_way(&mut self) {
+        self.cancel(Code::Duplicate.because("another transaction has its TxId"));
+    }
+
+    /// Its [`marking`](Self::marking), unless the outcome `first` of its reference needs no such check.
+    pub fn marking_for(&self, sender: AccountId, first: Proved) -> Option<&Claim> {
+        let has_mark = self.intent.summary.as_ref().is_some_and(|it| it.mark.is_some());
+        let is_own = || matches!(self.ending(sender, first), Some(Ending::Own(_)));
+        self.marking.as_ref().filter(|_| first.may_pay() && !(has_mark && is_own()))
     }
 
     /// `None` if its reference has a payment that may or may not be this one, or an open hold that may

@@ -16,8 +16,8 @@ use crate::instruction::Intent;
 use crate::money::Decimal;
 use crate::report::{Code, Fault};
 use crate::scan::Fields;
-use crate::summary::Summary;
-use crate::{Currency, Directory, Error, Instruction, Message, due};
+use crate::summary::{Mark, Summary};
+use crate::{Claim, Currency, Directory, Error, Instruction, Message, due};
 
 /// How one account takes messages.
 #[derive(Debug, Clone)]
@@ -27,6 +27,8 @@ pub struct Scheme<'a> {
     /// Settlement dates are in its zone.
     pub now: ZonedDateTime,
     pub version: ProtocolVersion,
+    /// That of the network's genesis.
+    pub first_version: ProtocolVersion,
 }
 
 impl Scheme<'_> {
@@ -41,6 +43,7 @@ impl Scheme<'_> {
         // A gateway of release 0.4.0 may reject the resend of a payment whose memo it would not have
         // written. It cannot follow a later version.
         let may_mark = self.version > ProtocolVersion::V5;
+        let has_past = self.first_version <= ProtocolVersion::V5;
         let instruction = |(fields, reference): (&Fields, Reference)| {
             let agent = paid_agent(header, fields);
             let (amount, summary) = (self.amount(fields), Summary::of(fields, &agent, may_mark));
@@ -55,13 +58,20 @@ impl Scheme<'_> {
                 Ok(Action::Pay { receiver: receiver.clone()?, amount })
             });
             let memo = summary.as_ref().filter(|_| payment.is_ok()).map(Summary::memo);
-            let aliases = aliases(fields, reference);
+            let has_uetr = fields.get("PmtId/UETR").is_some();
+            let mut aliases = aliases(fields, reference);
+            let lock = spelling(fields).map(|(agent, id)| hashed(agent, id));
+            let lock = lock.filter(|it| aliases.contains(it)).map(Claim::lock);
+            aliases.extend(quoted(fields).filter(|_| has_past));
+            let marking = (has_past && !has_uetr).then(|| {
+                Claim::marking(hashed("pacs.008 mark", &reference.to_string()), &Mark::of(fields))
+            });
+            let unmarked = marking.clone().filter(|_| !may_mark && payment.is_ok());
             Instruction {
                 reference,
-                claim: spelling(fields)
-                    .map(|(agent, id)| hashed(agent, id))
-                    .filter(|it| aliases.contains(it)),
                 aliases,
+                claims: lock.into_iter().chain(unmarked).collect(),
+                marking,
                 fault: payment.clone().err(),
                 deadline: due.ok().flatten().filter(|_| payment.is_ok()),
                 action: payment.unwrap_or(Action::Cancel),
@@ -69,7 +79,7 @@ impl Scheme<'_> {
                 intent: Intent {
                     namesakes: self.directory.namesakes(&agent),
                     summary,
-                    has_uetr: fields.get("PmtId/UETR").is_some(),
+                    has_uetr,
                     agent,
                     amount: amount.ok(),
                     receiver: receiver.ok(),
@@ -115,6 +125,13 @@ fn aliases(fields: &Fields, own: Reference) -> Vec<Reference> {
     agents.iter().map(|agent| hashed(agent, id)).filter(|it| *it != own).unique().collect()
 }
 
+/// The reference of its name in quotes, which release 0.4.0 paid in JSON and from the command line.
+fn quoted(fields: &Fields) -> Option<Reference> {
+    let by_id = || spelling(fields).map(|(agent, id)| format!("{}/{id}", normal(agent)));
+    let name = fields.get("PmtId/UETR").map(str::to_owned).or_else(by_id)?;
+    Some(hashed_text(&format!("\"{}\"", name.replace('"', "\"\""))))
+}
+
 /// The debtor agent's id as the message spells it, and `TxId`, if those name the transaction. A head
 /// office's BIC is given in eight letters, since a resend may have either form.
 fn spelling(fields: &Fields) -> Option<(&str, &str)> {
@@ -138,7 +155,11 @@ pub fn names_head_office(text: &str) -> bool {
 }
 
 fn hashed(agent: &str, id: &str) -> Reference {
-    let hash = Hash::raw(format!("{agent}/{id}").as_bytes());
+    hashed_text(&format!("{agent}/{id}"))
+}
+
+fn hashed_text(text: &str) -> Reference {
+    let hash = Hash::raw(text.as_bytes());
     Reference(*hash.0.first_chunk().expect("a hash has 32 bytes"))
 }
 

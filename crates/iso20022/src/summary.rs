@@ -2,12 +2,12 @@
 
 use std::fmt;
 
-use keyturn_chain::Memo;
+use keyturn_chain::{Action, Memo, Order};
 use keyturn_crypto::Hash;
 
 use crate::directory::Agent;
 use crate::elements::CUSTOMERS;
-use crate::money::Decimal;
+use crate::money::{Currency, Decimal};
 use crate::scan::Fields;
 
 const MARK_DIGITS: usize = 8;
@@ -27,20 +27,21 @@ pub(crate) struct Summary {
 pub(crate) enum Mark {
     /// Of `EndToEndId`. It is written after `#`.
     Id(String),
-    /// Of the customers' names and accounts, if only `TxId` names the payment. It is written after `~`.
+    /// Of the customers' names and accounts, if `EndToEndId` tells nothing. It is written after `~`.
     Customers(String),
 }
 
 impl Mark {
-    fn of(fields: &Fields) -> Option<Self> {
+    pub fn of(fields: &Fields) -> Self {
         let hash = |text: &str| Hash::raw(text.as_bytes()).to_string()[..MARK_DIGITS].to_owned();
-        let (id, has_uetr) =
-            (fields.provided("PmtId/EndToEndId"), fields.get("PmtId/UETR").is_some());
-        if has_uetr || id.is_some_and(|id| Some(id) != fields.get("PmtId/TxId")) {
-            return id.map(hash).map(Self::Id);
+        let has_uetr = fields.get("PmtId/UETR").is_some();
+        match fields.provided("PmtId/EndToEndId") {
+            Some(id) if has_uetr || Some(id) != fields.get("PmtId/TxId") => Self::Id(hash(id)),
+            _ => {
+                let customers = CUSTOMERS.map(|path| fields.get(path).unwrap_or_default());
+                Self::Customers(hash(&customers.join("\n")))
+            }
         }
-        let customers = CUSTOMERS.map(|path| fields.get(path).unwrap_or_default());
-        Some(Self::Customers(hash(&customers.join("\n"))))
     }
 
     fn read(word: &str) -> Option<Self> {
@@ -58,7 +59,7 @@ impl Summary {
             currency: fields.currency.clone(),
             sum: Decimal::parse(fields.get("IntrBkSttlmAmt")?)?,
             agent: agent.ids().next()?.to_owned(),
-            mark: Mark::of(fields).filter(|_| may_mark),
+            mark: may_mark.then(|| Mark::of(fields)),
         })
     }
 
@@ -84,15 +85,27 @@ impl Summary {
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} {} {}", self.currency, self.sum, self.agent)?;
-        match &self.mark {
-            Some(Mark::Id(hash)) => write!(f, " #{hash}"),
-            Some(Mark::Customers(hash)) => write!(f, " ~{hash}"),
-            None => Ok(()),
+        self.mark.iter().try_for_each(|mark| write!(f, " {mark}"))
+    }
+}
+
+impl fmt::Display for Mark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Id(hash) => write!(f, "#{hash}"),
+            Self::Customers(hash) => write!(f, "~{hash}"),
         }
     }
 }
 
-/// Whether a pacs.008 has made the payment that has `memo`.
-pub fn is_of_transaction(memo: &Memo) -> bool {
-    Summary::read(memo).is_some()
+/// Whether a pacs.008 has made `order`, whose memo then has a currency and the digits of its amount.
+pub fn is_of_transaction(order: &Order) -> bool {
+    let digits = |number: String| number.replace('.', "").trim_matches('0').to_owned();
+    let (Some(it), Action::Pay { amount, .. }) =
+        (Summary::read(&order.details.memo), &order.action)
+    else {
+        return false;
+    };
+    Currency::new(&it.currency, None).is_ok()
+        && digits(it.sum.to_string()) == digits(amount.0.to_string())
 }

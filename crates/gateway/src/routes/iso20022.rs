@@ -52,12 +52,13 @@ pub async fn transfer(State(app): State<Arc<App>>, body: Payload<MAX_BYTES>) -> 
         return Err(Refusal::new(501, "not_configured", "ISO 20022 needs protocol version 5"));
     }
     let message = Arc::new(message);
-    let (plan, outcomes) = match app.gateway.messaging.currency(app.light()).await {
+    let ended = match app.gateway.messaging.currency(app.light()).await {
         Ok(currency) => app.settle(&message, currency).await?,
         Err(refusal) => app.past_outcomes(&message).await.ok().flatten().ok_or(refusal)?,
     };
-    let statuses = stream::iter(plan.into_iter().zip(outcomes))
-        .map(|(instruction, first)| app.status(instruction, first))
+    let rivals = app.rivals(&ended).await?;
+    let statuses = stream::iter(ended.0.into_iter().zip(ended.1).zip(rivals))
+        .map(|((instruction, first), is_rivals)| app.status(instruction, first, is_rivals))
         .buffered(RECEIPTS_AT_ONCE);
     let statuses: Vec<_> = statuses.try_collect().await?;
     off_thread(move || Ok(typed(XML, message.report(&statuses, rand::random(), now_ms())))).await
@@ -68,12 +69,6 @@ pub async fn off_thread<T: Send + 'static>(
     work: impl FnOnce() -> Answer<T> + Send + 'static,
 ) -> Answer<T> {
     tokio::task::spawn_blocking(work).await.map_err(|error| Refusal::new(500, "internal", error))?
-}
-
-/// A rejected order under an alias has moved nothing, and so says nothing of the transaction.
-fn outcome_for(instruction: &Instruction, reference: Reference, first: Record) -> Option<Known> {
-    (reference == instruction.reference || !first.outcome.is_rejected())
-        .then_some((reference, first))
 }
 
 fn proved(Record { id, height, outcome }: Record) -> Proved {
@@ -96,10 +91,11 @@ impl App {
     async fn plan(&self, message: &Arc<Message>, currency: Currency) -> Answer<Vec<Instruction>> {
         let (directory, version) =
             (self.gateway.messaging.directory.clone(), self.light().version());
-        let message = message.clone();
+        let (message, first_version) = (message.clone(), self.light().genesis().version);
         off_thread(move || {
             let now = ZonedDateTime::now();
-            let scheme = Scheme { currency: &currency, directory: &directory, now, version };
+            let scheme =
+                Scheme { currency: &currency, directory: &directory, now, version, first_version };
             let plan = scheme.plan(&message).map_err(Refusal::malformed)?;
             // The teller would refuse such a transaction only after it has taken the others.
             for (instruction, number) in plan.iter().zip(1..) {
@@ -175,10 +171,34 @@ impl App {
                 self.logged(open.iter().flat_map(|it| sought(it.0)).copied().collect()).await?;
             for (instruction, known) in open {
                 *known = (sought(instruction).iter())
-                    .find_map(|it| outcome_for(instruction, *it, *logged.get(it)?));
+                    .find_map(|it| self.outcome_for(instruction, *it, *logged.get(it)?));
             }
         }
         Ok(())
+    }
+
+    /// Any order under an alias but a claim may be the transaction, or have withdrawn it.
+    fn outcome_for(&self, own: &Instruction, reference: Reference, first: Record) -> Option<Known> {
+        (reference == own.reference || !self.is_lock(reference, &first))
+            .then_some((reference, first))
+    }
+
+    /// For each transaction, whether another's mark came before the payment that has its reference.
+    async fn rivals(&self, (plan, outcomes): &Ended) -> Answer<Vec<bool>> {
+        let account = self.teller().account();
+        let firsts = outcomes.iter().map(|it| it.1);
+        let markings = Vec::from_iter(
+            plan.iter()
+                .zip(firsts)
+                .map(|(it, first)| (it.marking_for(account, proved(first)), first)),
+        );
+        let logged =
+            self.logged(markings.iter().filter_map(|it| Some(it.0?.reference)).collect()).await?;
+        let is_rivals = |(own, paid): (Option<&Claim>, Record)| {
+            let marked = own.and_then(|own| Some((own, logged.get(&own.reference)?)));
+            marked.is_some_and(|(own, it)| it.height < paid.height && !own.is(account, it.id))
+        };
+        Ok(markings.into_iter().map(is_rivals).collect())
     }
 
     /// It comes before any order, since the answer `reused` says that nothing is on its way.
@@ -224,7 +244,7 @@ impl App {
         while known.contains(&None) {
             let open = plan.iter_mut().zip(&mut known).filter(|(_, known)| known.is_none());
             let (mut cancelled, mut paid): (Vec<_>, Vec<_>) =
-                open.partition(|(it, _)| it.claim.is_none() && it.action == Action::Cancel);
+                open.partition(|(it, _)| it.claims.is_empty() && it.action == Action::Cancel);
             let ends = tokio::join!(self.send_all(&mut paid), self.send_in_waves(&mut cancelled));
             ends.0.and(ends.1)?;
         }
@@ -252,9 +272,16 @@ impl App {
         let sends = Vec::from_iter(open.iter().map(|(instruction, _)| self.send(instruction)));
         for (end, (instruction, known)) in join_all(sends).await.into_iter().zip(open) {
             match end? {
+                Some(first) if instruction.claims.is_empty() => {
+                    **known = Some((instruction.reference, first));
+                }
                 Some(first) => {
-                    let reference = instruction.claim.take().unwrap_or(instruction.reference);
-                    **known = outcome_for(instruction, reference, first);
+                    let claim = instruction.claims.remove(0);
+                    if instruction.aliases.contains(&claim.reference) {
+                        **known = self.outcome_for(instruction, claim.reference, first);
+                    } else if !claim.is(self.teller().account(), first.id) {
+                        instruction.give_way();
+                    }
                 }
                 None => instruction.expire(),
             }
@@ -264,9 +291,11 @@ impl App {
 
     /// Gives the first outcome under the next order's reference, or `None` if its deadline has come.
     async fn send(&self, instruction: &Instruction) -> Answer<Option<Record>> {
-        let Instruction { reference, action, details, claim, .. } = instruction;
-        let (deadline, reference, action, memo) = match claim {
-            Some(alias) => (None, *alias, self.claim(*alias).action(), Claim::memo()),
+        let Instruction { reference, action, details, claims, .. } = instruction;
+        let (deadline, reference, action, memo) = match claims.first() {
+            Some(it) => {
+                (None, it.reference, Claim::action(self.teller().account()), it.memo.clone())
+            }
             None => (instruction.deadline(), *reference, action.clone(), details.memo.clone()),
         };
         let paying = self.teller().pay_lasting_by(deadline, reference, action, memo);
@@ -279,7 +308,12 @@ impl App {
         }
     }
 
-    async fn status(&self, instruction: Instruction, (reference, first): Known) -> Answer<Status> {
+    async fn status(
+        &self,
+        instruction: Instruction,
+        (reference, first): Known,
+        is_rivals: bool,
+    ) -> Answer<Status> {
         let present = self.up_to_date(first).await?;
         let doubt = |cause: &str| {
             let advice = "Look it up, and send the other transactions again without that one";
@@ -288,7 +322,7 @@ impl App {
         };
         // No status would be final while the transaction's own reference is free.
         if reference != instruction.reference {
-            return Err(doubt("has another spelling of a transaction's AGENT/TXID, and may be it"));
+            return Err(doubt("has another spelling of a transaction's reference, and may be it"));
         }
         let proved = proved(present);
         let ending = match instruction.ending(self.teller().account(), proved) {
@@ -298,7 +332,8 @@ impl App {
                 Ending::Other(proved, Some(receipt.await?.transfer.order.into()))
             }
         };
-        instruction.status(ending).ok_or_else(|| {
+        let status = instruction.status(ending);
+        status.filter(|it| !(is_rivals && matches!(it, Status::Settled(_)))).ok_or_else(|| {
             doubt("has a transaction's reference and amount, but is still held, or may be another payment")
         })
     }

@@ -75,7 +75,7 @@ async fn outcome(app: &App, Name(text): &Name, which: Which) -> Answer<(Record, 
     let (light, account) = (app.light(), app.teller().account());
     let mut found = find(light, account, (text, created), &search).await?;
     let transaction = match &found {
-        Found::Outcome(record, _) if app.claim(text.reference()).is(record.id) => {
+        Found::Outcome(record, _) if app.is_lock(text.reference(), record) => {
             reference_of_text(text.as_str())
         }
         Found::Unpaid { .. } if created.is_none() => {

@@ -19,14 +19,15 @@ fn claimed() -> Refusal {
 }
 
 impl App {
-    pub(super) fn claim(&self, reference: Reference) -> Claim {
-        Claim { sender: self.teller().account(), reference }
+    /// Whether the outcome `first` of `reference` is only a transaction's claim.
+    pub(super) fn is_lock(&self, reference: Reference, first: &Record) -> bool {
+        Claim::lock(reference).is(self.teller().account(), first.id)
     }
 
     /// The answer to a request whose `reference` has had the outcome `first`.
     pub(super) async fn taken(&self, first: Record, reference: Reference) -> Refusal {
         // A claim is rejected, though its transaction may be paid.
-        if self.claim(reference).is(first.id) {
+        if self.is_lock(reference, &first) {
             return claimed();
         }
         self.up_to_date(first).await.map_or_else(|error| error, |it| conflict(&it, reference))
@@ -42,7 +43,13 @@ impl App {
             let other = reference_of_text(text.as_str())?;
             (text.reference() != other).then_some((text, [text.reference(), other]))
         }));
-        let logged = self.logged(pairs.iter().flatten().flat_map(|it| it.1).collect()).await?;
+        // A halted node denies nothing, so a repeat must ask for no more than its own reference.
+        let references = || pairs.iter().flatten().map(|it| it.1);
+        let mut logged = self.logged(references().map(|[own, _]| own).collect()).await?;
+        let is_open = |own| logged.get(&own).is_none_or(|first| self.is_lock(own, first));
+        let others =
+            references().filter_map(|[own, other]| is_open(own).then_some(other)).collect();
+        logged.extend(self.logged(others).await?);
         let mut named = Vec::new();
         for pair in pairs {
             named.push(match pair {
@@ -59,9 +66,7 @@ impl App {
         (text, [own, other]): (&ReferenceText, [Reference; 2]),
     ) -> Answer<Option<(Record, Reference)>> {
         let first = match (logged.get(&own), logged.get(&other)) {
-            (Some(taken), first) if self.claim(own).is(taken.id) => {
-                Some(first.ok_or_else(claimed)?)
-            }
+            (Some(taken), first) if self.is_lock(own, taken) => Some(first.ok_or_else(claimed)?),
             // Release 0.4.0 made no claim, and a message may have had a third spelling.
             (None, Some(paid)) if names_head_office(text.as_str()) => {
                 Some(paid).filter(|it| !it.outcome.is_rejected())
@@ -71,7 +76,7 @@ impl App {
                 let read = async {
                     match Box::pin(self.light().receipt_of(paid)).await {
                         Err(error) if error.is_pruned() => Ok(false),
-                        receipt => Ok(is_of_transaction(&receipt?.transfer.order.details.memo)),
+                        receipt => Ok(is_of_transaction(&receipt?.transfer.order)),
                     }
                 };
                 self.queued_read(read).await?.then_some(paid)

@@ -1,6 +1,7 @@
 //! No element of a message is dropped: it changes the order, is refused, or is listed as harmless.
 
 use keyturn_chain::Action;
+use keyturn_crypto::ProtocolVersion;
 
 use crate::{Bank, TRANSFER, edited};
 
@@ -33,8 +34,11 @@ fn is_listed_as_harmless(path: &[&str]) -> bool {
 
 #[test]
 fn a_change_to_any_field_counts_unless_the_manual_calls_that_field_harmless() {
-    let bank =
-        Bank { version: keyturn_crypto::ProtocolVersion::V6, ..Bank::new("USD", &["021000021"]) };
+    [ProtocolVersion::V5, ProtocolVersion::V6].into_iter().for_each(change_each_field);
+}
+
+fn change_each_field(version: ProtocolVersion) {
+    let bank = Bank { version, ..Bank::new("USD", &["021000021"]) };
     let without = |text: &str, name: &str| {
         let (start, end) = (format!("<{name}>"), format!("</{name}>"));
         let (start, end) = (text.rfind(&start).unwrap(), text.rfind(&end).unwrap() + end.len());
@@ -52,7 +56,7 @@ fn a_change_to_any_field_counts_unless_the_manual_calls_that_field_harmless() {
     for form in &forms {
         let order = |text: &str| {
             bank.plan(text).ok().map(|it| {
-                (it[0].reference, it[0].action.clone(), it[0].details.clone(), it[0].claim)
+                (it[0].reference, it[0].action.clone(), it[0].details.clone(), it[0].claims.clone())
             })
         };
         assert_ne!(bank.only(form).action, Action::Cancel);

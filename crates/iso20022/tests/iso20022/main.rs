@@ -59,7 +59,8 @@ impl Bank {
     fn plan(&self, text: &str) -> keyturn_iso20022::Result<Vec<Instruction>> {
         let Self { currency, directory, version } = self;
         let now = "2027-01-05T08:00+11:00[+11:00]".parse().unwrap();
-        let scheme = Scheme { currency, directory, now, version: *version };
+        let scheme =
+            Scheme { currency, directory, now, version: *version, first_version: *version };
         let message = Message::parse(text.as_bytes())?;
         message.objection().map_or_else(|| scheme.plan(&message), Err)
     }

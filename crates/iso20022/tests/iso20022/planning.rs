@@ -212,6 +212,7 @@ fn another_payment_under_an_old_txid_is_never_settled_and_a_resend_is_never_reje
 
 #[test]
 fn a_transaction_claims_the_spelling_of_its_message_unless_that_is_its_own() {
+    let bank = Bank { version: ProtocolVersion::V6, ..Bank::usual() };
     let hashed = |agent: &str| Hash::raw(format!("{agent}/TX-1").as_bytes()).0[..16].to_vec();
     for (agent, claim, aliases) in [
         ("AAAADEFF", Some("AAAADEFF"), "AAAADEFF aaaadeff aaaadeffxxx"),
@@ -220,13 +221,17 @@ fn a_transaction_claims_the_spelling_of_its_message_unless_that_is_its_own() {
         ("AAAADEFF123", None, "aaaadeff123"),
         ("021000021", None, ""),
     ] {
-        let own = Bank::usual().only(&edited(UETR, "").replace("AAAADEFF", agent));
-        assert_eq!(own.claim.map(|it| it.0.to_vec()), claim.map(hashed), "{agent}");
+        let own = bank.only(&edited(UETR, "").replace("AAAADEFF", agent));
+        assert_eq!(
+            own.claims.first().map(|it| it.reference.0.to_vec()),
+            claim.map(hashed),
+            "{agent}"
+        );
         assert!(
             own.aliases.iter().map(|it| it.0.to_vec()).eq(aliases.split_whitespace().map(hashed))
         );
     }
-    assert_eq!(Bank::usual().only(TRANSFER).aliases, []);
+    assert_eq!(bank.only(TRANSFER).aliases, []);
 }
 
 #[test]
@@ -241,6 +246,9 @@ fn from_version_6_another_payment_under_an_old_uetr_is_not_called_settled() {
     let bank = &Bank { version: ProtocolVersion::V6, ..Bank::usual() };
     let first = &order(bank, TRANSFER);
     assert_eq!(after(first, bank, &edited("INV-1", "INV-2")), "none");
+    let unnamed = edited("INV-1", "NOTPROVIDED");
+    let other = unnamed.replace("Ann Lee", "Cy Fox");
+    assert_eq!([first, &order(bank, &unnamed)].map(|it| after(it, bank, &other)), ["none"; 2]);
     assert_eq!(after(first, bank, &edited("TX-1", "TX-2").replace("Ann", "Anne")), "ACSC");
     assert_eq!(after(&order(&Bank::usual(), TRANSFER), bank, TRANSFER), "ACSC");
 }

@@ -181,6 +181,7 @@ fn a_copy_that_verifies_an_old_block_in_a_halt_stays_unready() {
     is_cut.store(true, Ordering::Relaxed);
     until("its probe fails", || !is_ready());
     sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference rent");
+    wait_blocks(&net, 0, 2);
     net.kill(&[1]).unwrap();
     let halt = now_ms();
     until("the last block is old", || now_ms() > halt + 8000 && !is_ready());
@@ -191,4 +192,20 @@ fn a_copy_that_verifies_an_old_block_in_a_halt_stays_unready() {
         assert!(!is_ready(), "it is ready in a halt");
         now_ms() > answered + 7000
     });
+}
+
+#[test]
+#[should_panic(expected = "it is still ready")]
+fn known_limit_a_gateway_is_unready_six_seconds_into_a_halt() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let gateway = Gateway::start(&sandbox, "--from bank");
+    for _ in 0..5 {
+        until("it is ready", || gateway.get("/readyz").0 == 200);
+        net.pause(&[0]).unwrap();
+        let halt = now_ms();
+        until("six seconds pass", || now_ms() > halt + 6000);
+        let status = gateway.get("/readyz").0;
+        net.resume(&[0]).unwrap();
+        assert_eq!(status, 503, "it is still ready");
+    }
 }

@@ -339,7 +339,12 @@ fn a_transaction_under_the_reference_of_a_hold_has_the_status_of_its_end() {
         sandbox.ok(&format!("hold {end} {} --from test:1", hold.as_str().unwrap()));
         assert_eq!(statuses(&gateway, &text), status);
     }
-    assert_eq!(balance(&sandbox), 800);
+    let text = by_id.replace("TX-1", "TX-3");
+    let hold = ok(gateway.pay(&with(&order("AAAADEFF/TX-3", 100), "hold", 600)))["id"].take();
+    assert_eq!(met(&gateway, &text), "held");
+    sandbox.ok(&format!("hold accept {} --from test:1", hold.as_str().unwrap()));
+    assert_eq!(met(&gateway, &text), "settled");
+    assert_eq!(balance(&sandbox), 700);
 }
 
 #[test]
@@ -422,6 +427,14 @@ fn status_after_a_halt(takes: bool) -> String {
 #[test]
 fn an_order_that_no_node_has_taken_is_not_sent_after_its_deadline() {
     assert_eq!(status_after_a_halt(false), "RJCT TM01");
+    let status = status_after(1, 12_000, |net, relay, _, deadline| {
+        until("it is signed", || !relay.requests("/v1/transfers").is_empty());
+        net.pause(&[0]).unwrap();
+        // A request that has left just in time must be refused too.
+        until("the deadline passes", || now_ms() > deadline + 500);
+        net.resume(&[0]).unwrap();
+    });
+    assert_eq!(status, "RJCT TM01");
 }
 
 #[test]
@@ -525,13 +538,113 @@ fn a_transaction_that_a_payment_under_its_own_reference_settles_is_not_paid_unde
 }
 
 #[test]
-fn a_transaction_has_its_mark_though_a_rejected_payment_has_its_short_bic() {
+fn a_transaction_is_not_paid_after_a_rejection_under_its_short_bic() {
     let (sandbox, _net) = with_bank(&quick(1));
     let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
     assert_eq!(ok(gateway.pay(&order("AAAADEFF/TX-1", 5000)))["outcome"], "rejected");
+    assert_eq!(met(&gateway, &by_txid()), "rejected");
+    assert_eq!(balance(&sandbox), 1000);
+}
+
+fn with_bank_on_version_5() -> (Sandbox, Localnet) {
+    with_bank(&Init { protocol_version: Some(keyturn_crypto::ProtocolVersion::V5), ..quick(1) })
+}
+
+#[test]
+fn another_payment_under_a_txid_of_version_5_is_not_settled_before_or_after_the_raise() {
+    let (sandbox, net) = with_bank_on_version_5();
+    let (gateway, other) =
+        (start(&sandbox, "BBBBFRPP", "test:1"), by_txid().replace("INV-1", "INV-2"));
+    let check = || {
+        assert_eq!([(); 2].map(|()| statuses(&gateway, &by_txid())), ["ACSC"; 2]);
+        assert_eq!(met(&gateway, &other), "settled");
+        assert_eq!(statuses(&gateway, &other.replace(">1</Intr", ">2</Intr")), "RJCT AM05");
+    };
+    check();
+    assert_eq!(gateway.read("/v1/payments/AAAADEFF%2FTX-1")["memo"], "EUR 1 BBBBFRPPXXX");
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 6"));
+    check();
+    assert_eq!(statuses(&gateway, &by_txid().replace("TX-1", "TX-2")), "ACSC");
+    assert_eq!(statuses(&gateway, &other.replace("TX-1", "TX-2")), "RJCT AM05");
+    assert_eq!(balance(&sandbox), 800);
+}
+
+#[test]
+fn of_two_transactions_that_race_under_one_txid_on_version_5_only_a_paid_one_is_settled() {
+    let (sandbox, _net) = with_bank_on_version_5();
+    let copies = [(); 2].map(|()| start(&sandbox, "BBBBFRPP", "test:1"));
+    let mut settled = 0;
+    for number in 0..8 {
+        let text = by_txid().replace("TX-1", &format!("TX-{number}"));
+        let texts = [text.replace("INV-1", "INV-2"), text];
+        settled += std::thread::scope(|scope| {
+            let (copies, texts) = (&copies, &texts);
+            let callers = [0, 1].map(|it| scope.spawn(move || post(&copies[it], &texts[it])));
+            let answers = callers.map(|it| it.join().unwrap());
+            assert!(answers.iter().all(|it| [200, 409].contains(&it.0)), "{answers:?}");
+            answers.iter().filter(|it| it.1.to_string().contains(">ACSC<")).count() as u64
+        });
+    }
+    assert_eq!(balance(&sandbox), 1000 - 100 * settled);
+}
+
+#[test]
+fn a_transaction_meets_what_release_0_4_paid_under_its_name_in_quotes() {
+    let (sandbox, _net) = with_bank_on_version_5();
+    let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
+    let uetr = "3f2b8c1e-7a45-4d09-9b6e-000000000001";
+    for (name, text) in [(uetr, message(&[(1, "1")])), ("AAAADEFFXXX/TX-1", by_txid())] {
+        let quoted = format!("\"{name}\"").parse::<ReferenceText>().unwrap().reference();
+        ok(gateway.pay(&order(&quoted.to_string(), 100)));
+        assert_eq!(met(&gateway, &text), "settled");
+    }
+    assert_eq!(balance(&sandbox), 800);
+}
+
+#[test]
+fn a_namesake_is_no_transaction_for_a_memo_that_only_has_its_shape() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let (gateway, order) = (Gateway::start(&sandbox, "--from bank"), orders(&sandbox));
+    for (number, memo) in [(7, "INV 7 ACME"), (8, "EUR 8 ACME")] {
+        ok(gateway.pay(&with(&order(&format!("INV/{number}"), 7), "memo", memo)));
+        refused(404, "unpaid", gateway.get(&format!("/v1/payments/inv%2F{number}")));
+    }
+}
+
+/// The answer to the repeat of a payment, `wait_ms` into a halt.
+fn repeat_in_a_halt(reference: &str, wait_ms: u64) -> (u16, Value) {
+    let (sandbox, net) = with_bank(&quick(2));
+    let (gateway, order) =
+        (Gateway::start(&sandbox, "--from bank"), orders(&sandbox)(reference, 1));
+    ok(gateway.pay(&order));
+    wait_blocks(&net, 0, 2);
+    net.kill(&[1]).unwrap();
+    let halt = now_ms();
+    until("the time has passed", || now_ms() > halt + wait_ms);
+    gateway.pay(&order)
+}
+
+#[test]
+fn the_repeat_of_a_payment_with_a_slash_gets_its_outcome_in_a_halt() {
+    assert_eq!(ok(repeat_in_a_halt("inv/7", 0))["outcome"], "settled");
+}
+
+#[test]
+#[should_panic(expected = "it has no outcome")]
+fn known_limit_a_repeat_gets_its_outcome_late_in_a_halt() {
+    assert_eq!(repeat_in_a_halt("rent", 20_000).0, 200, "it has no outcome");
+}
+
+#[test]
+#[should_panic(expected = "both have paid")]
+fn known_limit_a_transfer_meets_a_transaction_that_has_no_claim() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
+    // Release 0.4.0 paid a transaction with this very order.
+    ok(gateway.pay(&with(&orders(&sandbox)("AAAADEFFXXX/TX-1", 100), "memo", "EUR 1 BBBBFRPPXXX")));
     assert_eq!(statuses(&gateway, &by_txid()), "ACSC");
-    assert_eq!(statuses(&gateway, &by_txid().replace("INV-1", "INV-2")), "RJCT AM05");
-    assert_eq!(balance(&sandbox), 900);
+    sandbox.run("transfer --from bank --to test:1 --amount 100 --reference AAAADEFF/TX-1");
+    assert_eq!(balance(&sandbox), 900, "both have paid");
 }
 
 #[test]
@@ -672,6 +785,7 @@ fn a_paid_transaction_keeps_its_status_in_a_halt() {
     let other = start(&sandbox, "BBBBFRPP", "test:1");
     assert_eq!(statuses(&gateway, &text), "ACSC RJCT AM04");
     assert_eq!(statuses(&gateway, &by_txid().replace("TX-1", "TX-9")), "ACSC");
+    wait_blocks(&net, 0, 2);
     net.kill(&[1]).unwrap();
     until("the halt shows", || gateway.get("/readyz").0 == 503);
     assert_eq!([&gateway, &other].map(|it| statuses(it, &text)), ["ACSC RJCT AM04"; 2]);
@@ -690,4 +804,20 @@ fn a_dated_transfer_under_the_short_bic_of_an_old_transaction_is_refused() {
         sandbox.run(&format!("{retry} {}", format_time(now_ms())));
     }
     assert_eq!(balance(&sandbox), 900, "both have paid");
+}
+
+#[test]
+#[should_panic(expected = "it has no status")]
+fn known_limit_a_transaction_of_release_0_4_keeps_its_status_in_a_halt() {
+    let version = Some(keyturn_crypto::ProtocolVersion::V5);
+    let (sandbox, net) = with_bank(&Init { protocol_version: version, ..quick(2) });
+    let (gateway, marked) =
+        (start(&sandbox, "BBBBFRPP", "test:1"), by_txid().replace("TX-1", "TX-2"));
+    ok(gateway.pay(&with(&orders(&sandbox)("AAAADEFFXXX/TX-1", 100), "memo", "EUR 1 BBBBFRPPXXX")));
+    assert_eq!([&by_txid(), &marked].map(|it| statuses(&gateway, it)), ["ACSC"; 2]);
+    wait_blocks(&net, 0, 2);
+    net.kill(&[1]).unwrap();
+    until("the halt shows", || gateway.get("/readyz").0 == 503);
+    assert_eq!(statuses(&gateway, &marked), "ACSC");
+    assert_eq!(post(&gateway, &by_txid()).0, 200, "it has no status");
 }
