@@ -202,13 +202,16 @@ impl Headers {
     pub fn survey_certificates(&self) -> bool {
         let lowest = self.first().max(self.certificates_from());
         let next = self.uncertified.lock().next_to_survey(lowest);
-        let Some(heights) = next else { return false };
+        next.map(|heights| self.survey(heights)).is_some()
+    }
+
+    /// The `heights` are of one epoch.
+    fn survey(&self, heights: Range<u64>) {
         let held = || self.certificates.keys(self.epochs.of(Height(heights.start)));
         // This opens the file, which is slow. The lock then keeps out a certificate that is just put.
         drop(held());
         let mut uncertified = self.uncertified.lock();
         uncertified.note_survey(heights.clone(), &held().unwrap_or_default());
-        true
     }
 
     pub fn missing_certificates(&self) -> RangeSet<u64> {
@@ -326,13 +329,21 @@ impl Headers {
                 }
                 Ok(None)
             }
-            // When a file is opened anew, a damaged head hides the later frames too. So its epoch is
-            // surveyed again.
-            Ok(None) if self.uncertified.lock().counts_as_held(height) => {
-                let path = self.certificates.folder.path(epoch);
-                tracing::warn!(path = %path.display(), %height, "a certificate is damaged or gone");
-                let above = self.epochs.last(epoch).min(self.tip());
-                self.uncertified.lock().doubt(self.epochs.first_header(epoch).0..above.0);
+            // When a file is opened anew, a damaged head hides the later frames too. So all of its epoch is
+            // surveyed, and at once, since an audit that is refused looks for the gap in the status.
+            Ok(None)
+                if height >= self.certificates_from()
+                    && !self.uncertified.lock().is_missing(height) =>
+            {
+                if self.uncertified.lock().counts_as_held(height) {
+                    let path = self.certificates.folder.path(epoch);
+                    tracing::warn!(path = %path.display(), %height, "a certificate is damaged or gone");
+                }
+                let heights =
+                    self.epochs.first_header(epoch).0..self.epochs.last(epoch).min(self.tip()).0;
+                if !heights.is_empty() {
+                    self.survey(heights);
+                }
                 Ok(None)
             }
             read => read,

@@ -61,8 +61,12 @@ impl Uncertified {
         }
     }
 
+    pub fn is_missing(&self, height: Height) -> bool {
+        self.missing.contains(&height.0)
+    }
+
     pub fn counts_as_held(&self, height: Height) -> bool {
-        !self.missing.contains(&height.0) && !self.unsurveyed.contains(&height.0)
+        !self.is_missing(height) && !self.unsurveyed.contains(&height.0)
     }
 
     /// Those of `heights` that count as held.

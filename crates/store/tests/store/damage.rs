@@ -119,6 +119,25 @@ fn a_damaged_body_or_certificate_costs_only_itself() {
 }
 
 #[test]
+fn a_certificate_that_a_read_does_not_find_is_missing_at_once() {
+    for is_surveyed in [false, true] {
+        let data = tempdir().unwrap();
+        let chain = written(data.path());
+        let path = file(data.path(), "certificates", 5);
+        if !is_surveyed {
+            flip(&path, 100);
+        }
+        let store = chain.open(data.path());
+        if is_surveyed {
+            while store.maintain(ARCHIVE).unwrap() {}
+            flip(&path, 100);
+        }
+        assert_eq!(store.certificate(Height(50)).unwrap(), None);
+        assert!(store.missing_certificates().contains(&50), "{is_surveyed}");
+    }
+}
+
+#[test]
 fn a_restart_remembers_a_damaged_body_far_from_its_files_end() {
     let (data, chain) = (tempdir().unwrap(), Chain::new(BLOCKS));
     let mut store = chain.open(data.path());
