@@ -25,7 +25,7 @@ A node with an archive and no keeper prunes once it has read the epoch back from
 `known_limit_a_lone_archive_that_loses_an_epoch_costs_no_history` shows it. Two keepers that vouch from one shared archive are one copy too.
 
 **No node can both prune and survive this.** To prune is to keep fewer bytes than the history has. The node knows of one other place, so afterwards that place alone has those bytes, and nothing can work them out again: a header has only their hash.
-Whatever the node checks first, the archive can lose them a moment later. Spare copies or parity within the archive go with the bucket, its account or its mount. The test asks for just this, a node that has pruned and a history that outlives its only copy.
+Whatever the node checks first, the archive can lose them a moment later. Spare copies or parity within the archive go with the bucket, its account or its mount.
 
 So all that a node can do is refuse to prune until it sees a second place. It does that once its operator names a keeper, and the question is only whether to do it unasked.
 
@@ -35,4 +35,4 @@ So all that a node can do is refuse to prune until it sees a second place. It do
 | Until a keeper or an archive in `mend_from` has it | The same for replicas that are cold, offline or within the store. `mend_from` may also name a part of the history, such as an old export. Each epoch would be read twice |
 
 Either needs a setting by which the operator accepts one copy, and a node with that setting loses just as much. Releases up to 0.4.0 refuse a setting that they do not know, so it could not be given before the upgrade.
-Neither was built. The second is the one to build if the default is to change, in a release that may break its settings.
+Neither was built, so this fix was declined, and is not impossible. The test would pass with either. The second is the one to build if the default is to change, in a release that may break its settings.

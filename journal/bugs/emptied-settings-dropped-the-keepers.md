@@ -8,6 +8,8 @@
 
 **Not chosen.** Ignoring a file that differs in other settings too. One that is cut just before `keepers` may differ in nothing else. A new value in `keeper.record` would stop release 0.4.0 from reading that.
 
+**What the first fix missed.** A second tester accepted the change while the node ran, and then changed its `peers`. The node noted the keepers in force again, and its restart was refused. It now notes only keepers that the file names.
+
 **Cost.** Doing without the last keeper takes a command and a restart.
 
 **Test.** `settings_that_lose_their_keepers_delete_nothing_until_that_is_accepted`.

@@ -50,6 +50,7 @@ impl Reload {
             Ok(config) => config,
             Err(error) => return tracing::warn!(%error, "keeping the settings that are in force"),
         };
+        self.home.note_keepers(&config);
         // A file that is being written names none either, and the node would at once delete what they lack.
         if config.keepers.is_empty() && !self.config.keepers.is_empty() {
             tracing::warn!(
@@ -62,7 +63,6 @@ impl Reload {
             tracing::info!(peers = config.peers.len(), "the list of peers changed");
             self.config.peers.clone_from(&config.peers);
             self.config.keepers.clone_from(&config.keepers);
-            self.home.note_keepers(&config);
             self.store.set_keepers(config.keeper_count());
             self.board.keepers.lock().clone_from(&config.keepers);
             *self.board.configured.lock() = Some(config.dialled());

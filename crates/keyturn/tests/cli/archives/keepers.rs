@@ -68,7 +68,9 @@ fn known_limit_a_lone_archive_that_loses_an_epoch_costs_no_history() {
     let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
     wait_blocks(&net, 0, 60);
     load_until_a_snapshot(&sandbox, &net);
-    await_pruning(&node, height_of(&paid));
+    until("it has pruned, or waits for a second copy", || {
+        first_body(&net) > height_of(&paid) || metric(&node, "epochs_without_keeper") > 0.0
+    });
     objects::remove(&sandbox, "history", "bodies", height_of(&paid).0 / 10);
     let audit = format!("{AUDIT} --node {} --to {} --timeout 5", node.url(), height_of(&paid));
     assert_eq!(sandbox.run(&audit).0, 0, "the archive had the last copy");
@@ -146,7 +148,24 @@ fn settings_that_lose_their_keepers_delete_nothing_until_that_is_accepted() {
     assert!(net.start(&[0]).and_then(|_| block_on(net.wait_until_voting(&[0]))).is_err());
     let log = fs::read_to_string(sandbox.path("net/logs/node0.log")).unwrap();
     assert!(log.contains("by `keepers` in") && first_file.exists(), "{log}");
+
+    // The operator accepts it while the node runs, and then changes its peers.
+    name_keepers(&sandbox, &net, &["keeper"]);
+    block_on(net.up()).unwrap();
+    name_keepers(&sandbox, &net, &[]);
+    let changes = || {
+        fs::read_to_string(sandbox.path("net/logs/node0.log"))
+            .unwrap()
+            .matches("list of peers changed")
+            .count()
+    };
+    let (earlier, mut config) = (changes(), net.home(0).config().unwrap());
+    wait_for_many_answers(&net);
     sandbox.ok("node --accept-retention --home net/node0");
+    config.peers.push(Home::new(sandbox.path("keeper")).config().unwrap().p2p.into());
+    net.home(0).write_config(&config).unwrap();
+    until("it has read that", || changes() > earlier);
+    net.down().unwrap();
     net.start(&[0]).unwrap();
     until("the node drops them", || !first_file.exists());
 }
