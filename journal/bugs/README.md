@@ -17,6 +17,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [An audit called history missing that its node was still fetching](audit-did-not-wait-for-its-node.md)
 - [An audit failed a true history](audit-failed-true-history.md)
 - [`audit` and `export` failed in a halt if the node had an `admin` address](audit-in-a-halt.md)
+- [An audit called a certificate `missing` that its node was about to fetch](audit-missed-an-unsurveyed-certificate.md)
 - [An audit passed data that it had not read, and left out approvers](audit-passed-unread-data.md)
 - [A node could hand its whole backlog back just after a halt](backlog-handed-back-after-a-halt.md)
 - [A backup without `signing.mark` forked the chain](backup-without-its-mark-forks.md)

@@ -9,7 +9,7 @@
 | A report left out the approval that decided a change | It took the state before the epoch's last block | That block's approvals and cancellations count | `what_the_last_block_before_a_change_approves_and_cancels_counts` |
 | A report credited a thief's erased approval | It remembered each approval for good | It drops those that the chain erases, also across parts | `an_audit_does_not_credit_an_approval_that_a_replacement_of_keys_has_erased` |
 | An unusable `TMPDIR` gave the verdict `missing` | Every fault was a verdict | The command fails with no report | `an_audit_whose_own_disk_fails_gives_no_verdict` |
-| A statement got `pruned` from a node with a whole archive | An epoch was pruned between the choice of sources and the read | The read is repeated if that bound has moved | `a_statement_is_whole_though_a_block_of_it_is_pruned_while_the_archive_is_read`, which holds the read in the archive |
+| A statement got `pruned` from a node with a whole archive | An epoch was pruned between the choice of sources and the read | The read is repeated if that bound has moved | `a_statement_is_whole_though_a_block_of_it_is_pruned_while_the_archive_is_read`, which holds the read in the archive. Two earlier forms of it passed without the fix: pruning went round one held epoch, and then took longer than the client waits |
 
 **A wrong guess.** I looked for the erasure in an epoch's last block. It happens in the next one, as the test showed.
 

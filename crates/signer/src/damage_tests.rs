@@ -107,6 +107,25 @@ fn a_start_mends_any_one_damaged_file_or_names_it_and_the_remedy() {
 }
 
 #[test]
+fn a_start_does_without_any_one_lost_file_or_names_it_and_a_good_copy_heals_it() {
+    let (_, files, keys, votes) = history();
+    for (name, bytes) in &files {
+        let others = Vec::from_iter(files.iter().filter(|(other, _)| other != name).cloned());
+        let dir = lay_out(&others);
+        let refusal = Server::open(dir.path()).err().map(|error| format!("{error:#}"));
+        for (other, _) in &others {
+            assert!(dir.path().join(other).exists(), "{other:?} is gone with {name:?}");
+        }
+        refusal.iter().for_each(|said| assert!(said.contains(name.to_str().unwrap()), "{said}"));
+        if refusal.is_some() || name.starts_with("keys") {
+            keyturn_files::files::create_private(&dir.path().join(name), bytes).unwrap();
+        }
+        Server::open(dir.path()).unwrap();
+        assert_whole(dir.path(), &keys, &votes);
+    }
+}
+
+#[test]
 fn a_record_that_is_put_back_after_later_starts_is_mended_for_good() {
     let (older, files, keys, votes) = history();
     let dir = lay_out(&files);

@@ -24,13 +24,12 @@ pub fn with_own_mounts(sandbox: &Sandbox, script: &str) -> Command {
     command
 }
 
-#[test]
-#[ignore = "needs unshare"]
-fn a_signer_starts_on_a_full_disk() {
+/// Before each of the `starts`, another program takes all that is free.
+fn start_a_signer_on_a_full_disk(starts: usize) {
     let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
     let script = format!(
         "{MOUNT} && keyturn signer init --dir small/signer --address 127.0.0.1:{port} || exit
-        for start in 1 2 3; do
+        for start in $(seq {starts}); do
             cat /dev/zero >> small/filler 2> /dev/null
             keyturn signer --dir small/signer &
             read line && kill -KILL $! || break
@@ -45,7 +44,7 @@ fn a_signer_starts_on_a_full_disk() {
         .spawn()
         .unwrap();
     let log = || fs::read_to_string(sandbox.path("log")).unwrap();
-    for start in 1..=3 {
+    for start in 1..=starts {
         until("it listens", || {
             assert!(!log().contains("No space left on device"), "{}", log());
             log().matches("signing address=").count() == start
@@ -53,6 +52,19 @@ fn a_signer_starts_on_a_full_disk() {
         writeln!(shell.stdin.as_ref().unwrap()).unwrap();
     }
     shell.wait().unwrap();
+}
+
+#[test]
+#[ignore = "needs unshare"]
+fn a_signer_starts_on_a_full_disk() {
+    start_a_signer_on_a_full_disk(3);
+}
+
+#[test]
+#[ignore = "needs unshare"]
+#[should_panic(expected = "No space left on device")]
+fn known_limit_a_signer_starts_though_others_take_the_room_that_it_frees() {
+    start_a_signer_on_a_full_disk(20);
 }
 
 #[test]

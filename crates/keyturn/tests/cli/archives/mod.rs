@@ -7,10 +7,14 @@ mod damage;
 #[cfg(feature = "protocol-2")]
 mod deleting;
 #[cfg(feature = "protocol-2")]
+mod each_file;
+#[cfg(feature = "protocol-2")]
 mod exporting;
 #[cfg(feature = "protocol-2")]
 mod gaps;
 mod gate;
+#[cfg(feature = "protocol-2")]
+mod harms;
 #[cfg(feature = "protocol-2")]
 mod joining;
 #[cfg(feature = "protocol-2")]

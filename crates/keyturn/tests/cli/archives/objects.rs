@@ -14,7 +14,7 @@ pub fn name(path: &Path) -> &str {
 }
 
 /// The height or the first key with which its name starts.
-pub fn number(path: &Path) -> u64 {
+fn number(path: &Path) -> u64 {
     name(path)[..12].parse().unwrap()
 }
 

@@ -1,5 +1,7 @@
 //! A read of old history that pruning overtakes.
 
+use std::path::Path;
+
 use super::deleting::name_keepers;
 use super::*;
 
@@ -27,62 +29,58 @@ fn a_statement_is_whole_though_a_block_of_it_is_pruned_while_the_archive_is_read
     fs::create_dir(&holds).unwrap();
     build_shim(&sandbox, &SHIM.replace("HOLDS", holds.to_str().unwrap()));
     let net = sandbox.stopped_network(&pruning(1, directory(&sandbox)));
-    let mut up = sandbox.keyturn("localnet up --dir net");
-    assert!(up.env("LD_PRELOAD", sandbox.path("shim.so")).output().unwrap().status.success());
-    let node = net.node(0).unwrap();
-    let keeper = follower(&sandbox, &net, "keeper", |_| ());
-    let early = sandbox.ok(&format!("{PAY} rent"));
-    wait_blocks(&net, 0, 20);
-    load_until_a_snapshot(&sandbox, &net);
-    await_pruning(&node, height_of(&early));
-
-    // A keeper that never runs keeps the next payment on the disk, once that is due to go.
+    // A keeper that never runs keeps all on the disk, while it becomes due to go.
     new_home(&sandbox, "absent", &[net.network.validators[0].p2p.clone()], "");
     name_keepers(&sandbox, &net, &["absent"]);
-    until("it waits for the keeper", || metric(&node, "epochs_without_keeper") > 0.0);
-    let late = height_of(&sandbox.ok(&format!("{PAY} fuel")));
-    let later_snapshots = || {
-        let files = fs::read_dir(net.home(0).data_dir().join("snapshots")).unwrap();
-        let paths = files.map(|it| it.unwrap().path());
-        let finished = paths.filter(|it| it.extension().is_some_and(|end| end == "snapshots"));
-        finished.filter(|it| objects::number(it) > late.0 + 10).count()
-    };
-    // A node keeps two, and the bodies after them.
-    for count in 1..=2 {
-        until("a snapshot is taken", || {
-            load(&sandbox);
-            later_snapshots() >= count
-        });
-    }
-    await_status(&keeper, "it has the payment", |now| {
-        now.height > late + 10 && now.history_gaps.is_empty()
+    block_on(net.up()).unwrap();
+    let node = net.node(0).unwrap();
+    let [early, late] = ["rent", "fuel"].map(|reference| {
+        let paid = sandbox.ok(&format!("{PAY} {reference}"));
+        wait_blocks(&net, 0, 10);
+        paid
     });
-    let now = await_status(&node, "it is archived", |now| now.archived >= Some(late + 50));
-    assert!(now.earliest.local_bodies <= late);
+    load_until_a_snapshot(&sandbox, &net);
+    let tip = status(&node).unwrap().height;
+    await_status(&node, "it is archived", |now| now.archived >= Some(tip + 50));
 
-    let hold =
-        holds.join(objects::name(&object(&sandbox, "history", "bodies", height_of(&early).0 / 10)));
-    fs::write(&hold, "").unwrap();
+    // From here on, holds keep the later payment there, since the node prunes only what it has read back.
+    net.down().unwrap();
+    name_keepers(&sandbox, &net, &[]);
+    sandbox.ok("node --accept-retention --home net/node0");
+    let hold = |part: &Path| {
+        let hold = holds.join(objects::name(part));
+        fs::write(&hold, "").map(|()| hold).unwrap()
+    };
+    let parts = objects::all(&sandbox, "history", "bodies").into_iter();
+    let later = parts.filter(|(end, _)| *end >= height_of(&late).0);
+    let later = Vec::from_iter(later.map(|(_, part)| hold(&part)));
+    let mut up = sandbox.keyturn("localnet up --dir net");
+    assert!(up.env("LD_PRELOAD", sandbox.path("shim.so")).output().unwrap().status.success());
+    let now = await_pruning(&node, height_of(&early));
+    assert!(now.earliest.local_bodies <= height_of(&late));
+    let hold = hold(&object(&sandbox, "history", "bodies", height_of(&early).0 / 10));
+
     let path = paths::fill(paths::STATEMENT, early["sender"].as_str().unwrap());
     let read = || {
-        let page = ask(async { Ok(node.get::<Value>(&path, &()).await) }).unwrap();
-        page.map(|page| page["entries"].as_array().unwrap().len()).map_err(|it| it.api_code())
+        let mut entries = Err(None);
+        // On a slow machine, the node or the client may give up on the archive meanwhile.
+        until("it gives an answer that stands", || {
+            let page = ask(async { Ok(node.get::<Value>(&path, &()).await) }).unwrap();
+            let may_pass = page
+                .as_ref()
+                .is_err_and(|it| it.is_transient() && it.api_code() != Some(ErrorCode::Pruned));
+            entries =
+                page.map(|it| it["entries"].as_array().unwrap().len()).map_err(|it| it.api_code());
+            !may_pass
+        });
+        entries
     };
-    let mut entries = std::thread::scope(|scope| {
+    std::thread::scope(|scope| {
         let reading = scope.spawn(read);
-        until("the read waits", || reading.is_finished() || hold.metadata().unwrap().len() > 0);
-        name_keepers(&sandbox, &net, &["keeper"]);
-        await_pruning(&node, late);
+        until("the read waits", || hold.metadata().unwrap().len() > 0);
+        later.iter().for_each(|hold| fs::remove_file(hold).unwrap());
+        await_pruning(&node, height_of(&late));
         fs::remove_file(&hold).unwrap();
-        reading.join().unwrap()
+        assert_eq!(reading.join().unwrap(), Ok(2));
     });
-    // On a slow machine, the node or the client may have given up on the archive meanwhile.
-    until("it is not busy", || {
-        let is_busy = matches!(entries, Err(None | Some(ErrorCode::Busy)));
-        if is_busy {
-            entries = read();
-        }
-        !is_busy
-    });
-    assert_eq!(entries, Ok(2));
 }
