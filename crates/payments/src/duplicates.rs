@@ -13,6 +13,19 @@ use crate::{Notice, Notify, Payroll};
 /// The run that paid a file's first outcome may have paid other rows this many blocks before.
 const NEAR_BLOCKS: u64 = 20;
 
+/// Ties the open rows of a partly paid list to its first outcome, for a later [`find`].
+pub(crate) fn note(light: &Light, sender: AccountId, payroll: &Payroll, fates: &[Fate]) {
+    let height = |it: &Fate| if let Fate::Made(it) = it { it.proved_height() } else { None };
+    let open = fates.iter().positions(Fate::is_open).map(|at| payroll.payments[at].reference);
+    if let Some((first, notes)) =
+        fates.iter().filter_map(height).min().zip(Begun::of(light, sender))
+        && let open @ [_, ..] = &Vec::from_iter(open)[..]
+    {
+        // A machine that cannot write its state still pays.
+        drop(notes.note(open, first));
+    }
+}
+
 /// By their places, the open rows whose receiver and amount were paid under a name that the file lacks,
 /// by the run that began the file or since. `fates` are those of the rows up to `tip`.
 pub(crate) async fn find(
@@ -25,17 +38,11 @@ pub(crate) async fn find(
     let made =
         || fates.iter().filter_map(|it| if let Fate::Made(it) = it { Some(it) } else { None });
     let (first, mut found) = (made().map(|it| it.proved_height()).min(), BTreeMap::new());
-    let unsent = fates.iter().positions(Fate::is_open).map(|at| payroll.payments[at].reference);
-    let (unsent, notes) = (Vec::from_iter(unsent), Begun::of(light, sender));
-    if unsent.is_empty() {
+    if !fates.iter().any(Fate::is_open) {
         return Ok(found);
     }
     let rows = payroll.payments.iter().map(|it| it.reference);
-    let noted = notes.as_ref().and_then(|it| it.height(rows)).filter(|&it| it <= tip);
-    if let (Some(notes), Some(Some(first))) = (notes, first) {
-        // A machine that cannot write its state still pays.
-        drop(notes.note(&unsent, first));
-    }
+    let noted = Begun::of(light, sender).and_then(|it| it.height(rows)).filter(|&it| it <= tip);
     let begun = payroll.begun.into_iter().chain(noted).min();
     let Some(first) = first.or(begun.map(Some)) else { return Ok(found) };
     let first = begun.into_iter().fold(first.ok_or(Error::NoStatement)?, Height::min);

@@ -46,6 +46,13 @@ pub enum Purpose {
     Submit,
 }
 
+impl Purpose {
+    /// A run that allows duplicates is of a file too, which a later run may check.
+    pub(crate) fn may_be_of_file(self) -> bool {
+        matches!(self, Self::Sign | Self::SignFile)
+    }
+}
+
 impl Forecast {
     pub async fn ask(
         light: &Light,
@@ -105,6 +112,9 @@ impl Forecast {
             }
         }
         let (mut duplicates, mut is_unchecked) = (BTreeMap::new(), false);
+        if purpose.may_be_of_file() {
+            duplicates::note(light, sender, payroll, &fates);
+        }
         if purpose == Purpose::SignFile {
             match duplicates::find(light, sender, payroll, (&fates, through), notify).await {
                 Err(error) if error.is_pruned() => is_unchecked = true,

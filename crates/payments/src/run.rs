@@ -108,7 +108,7 @@ impl Run {
         self.has_begun_sending = true;
         let (client, known) = (Client::start_briefly(light.clone()), self.paid.clone());
         // If it is cut short, only its open rows may be left to tie the paid ones to the file.
-        let notes = Begun::of(light, self.sender).filter(|_| self.purpose == Purpose::SignFile);
+        let notes = Begun::of(light, self.sender).filter(|_| self.purpose.may_be_of_file());
         let open = self.payroll.payments.iter().zip(&known).filter(|(_, paid)| paid.is_none());
         let (open, start) = (Vec::from_iter(open.map(|it| it.0.reference)), light.height().next());
         notes.iter().for_each(|it| drop(it.note(&open, start)));

@@ -192,6 +192,18 @@ fn an_edited_row_that_was_all_of_a_files_first_run_is_found_with_no_results() {
     edit_the_first_run("", |_| ());
 }
 
+#[test]
+fn a_run_that_allows_duplicates_ties_its_rows_to_the_first_run_too() {
+    let (sandbox, net) = with_bank(&short_window(1));
+    write_rows(&sandbox, &["PAY-A,1"]);
+    sandbox.ok(PAY);
+    wait_blocks(&net, 0, 25);
+    write_rows(&sandbox, &["PAY-A,1", "PAY-B,2"]);
+    sandbox.ok(&format!("{PAY} --allow-duplicates"));
+    write_rows(&sandbox, &["Pay A,1", "PAY-B,2"]);
+    assert_stopped(&sandbox, &net.network.apis()[0], "may be a duplicate");
+}
+
 /// On the chain, that run looks like last month's file.
 #[test]
 #[should_panic(expected = "it is paid again")]
