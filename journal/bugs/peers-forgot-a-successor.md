@@ -12,3 +12,5 @@ This holds before version 5 too. A network whose seats all have ids writes nothi
 **Test.** `a_left_machine_does_not_take_a_vacant_seat_after_its_peers_have_restarted`.
 
 **A first version** gave the write a task of its own. That shifted the simulator's draws, and four stories of attendance, pulls and waits then missed their limits on their one seed. They pass again now that the votes travel with the commit, but they seem to hold only narrowly.
+
+**A test that it made flaky.** `known_limit_a_record_does_not_vouch_for_a_key_that_has_voted_here_and_then_elsewhere` once found the old machine held back. It stops the successor as soon as that may vote, so its peers have usually, but not always, heard no vote. Now they lose their stored votes, which is what the limit takes.

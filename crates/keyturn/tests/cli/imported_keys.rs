@@ -80,11 +80,23 @@ fn known_limit_a_record_does_not_vouch_for_a_key_that_has_voted_here_and_then_el
     wait_blocks(&net, 3, 5);
     net.kill(&[3]).unwrap();
     import(&sandbox, OLD, NEW);
-    assert_held_back_after(&sandbox, &net, || ());
+    lose_the_new_machine_after(&sandbox, &net, || ());
+    // Peers that have a vote of the new machine would show it.
+    net.kill(&[0, 1]).unwrap();
+    for peer in [0, 1] {
+        _ = fs::remove_file(net.home(peer).data_dir().join("peers.votes"));
+    }
+    net.start(&[0, 1]).unwrap();
+    assert_old_machine_is_held_back(&net);
 }
 
 /// The new machine takes the seat, after `seating`, and is lost. The old one then starts in a halt.
 fn assert_held_back_after(sandbox: &Sandbox, net: &Localnet, seating: impl FnOnce()) {
+    lose_the_new_machine_after(sandbox, net, seating);
+    assert_old_machine_is_held_back(net);
+}
+
+fn lose_the_new_machine_after(sandbox: &Sandbox, net: &Localnet, seating: impl FnOnce()) {
     let (home, new) = start_home(sandbox, net, "new");
     seating();
     until("it votes", || status(&new).is_some_and(|status| status.voting));
@@ -92,6 +104,9 @@ fn assert_held_back_after(sandbox: &Sandbox, net: &Localnet, seating: impl FnOnc
     // Until no peer could show one of its votes.
     wait_blocks(net, 0, 8);
     net.kill(&[2]).unwrap();
+}
+
+fn assert_old_machine_is_held_back(net: &Localnet) {
     net.start(&[3]).unwrap();
     let mut why = None;
     until("it votes or is held back", || {
