@@ -10,4 +10,6 @@
 
 **A hole in it,** by a further tester: before the cut-off the lost key is only registered, and the command passed. It now fails there too if the node does not vote. A node that stops after the command can still have the key take force, and a follower that cannot see the node lets it pass.
 
-**Tests.** `register_passes_a_lost_rotation_only_if_the_node_has_declined_it` and `register_passes_no_lost_rotation_of_a_stopped_node_before_the_cut_off`.
+The command also passed if its registration committed in the epoch's last block, since the lost key was then already in force. It now fails while its own key only waits beside a lost one in force.
+
+**Tests.** `register_passes_a_lost_rotation_only_if_the_node_has_declined_it` and `register_passes_no_lost_rotation_of_a_stopped_node_before_the_cut_off`. `register_fails_if_the_key_in_force_is_lost_and_its_own_only_waits` makes the last state without that race.

@@ -104,7 +104,7 @@ impl OperatorClient {
         if own.state_of(file.secret.public()).is_none() {
             return Err(failure(REFUSED, NOT_REGISTERED));
         }
-        self.require_scheduled_key(&view, own, file.secret.public().scheme).await?;
+        self.require_scheduled_key(&view, own, file.secret.public()).await?;
         let Some(pending) = view.pending.as_ref().filter(|it| erases_keys(&view, it, own)) else {
             return Ok(());
         };
@@ -116,14 +116,14 @@ impl OperatorClient {
         Err(failure(REFUSED, cause))
     }
 
-    /// Fails if a lost key of `scheme` is scheduled, and no decline or registration keeps it out.
+    /// Fails if a lost key of the scheme of `key` is scheduled, and no decline or registration keeps it out.
     async fn require_scheduled_key(
         &self,
         view: &GovernanceView,
         own: &ValidatorView,
-        scheme: Scheme,
+        key: &PublicKey,
     ) -> Result<()> {
-        let files = self.files(scheme)?;
+        let (scheme, files) = (key.scheme, self.files(key.scheme)?);
         let lost = |state| {
             own.keys
                 .iter()
@@ -133,7 +133,10 @@ impl OperatorClient {
         if can_decline && lost(KeyState::Registered).is_some() {
             self.require_node_to_decline(scheme).await?;
         }
-        let Some(lost) = lost(KeyState::Scheduled) else { return Ok(()) };
+        // A registration in an epoch's last block comes too late, and is first seen after the switch.
+        let is_late = can_decline && own.state_of(key) == Some(KeyState::Registered);
+        let in_force = lost(KeyState::Active).filter(|_| is_late);
+        let Some(lost) = lost(KeyState::Scheduled).or(in_force) else { return Ok(()) };
         if can_decline {
             return self.await_turning_from(lost, view.height).await;
         }

@@ -129,6 +129,17 @@ fn register_passes_no_lost_rotation_of_a_stopped_node_before_the_cut_off() {
 }
 
 #[test]
+fn register_fails_if_the_key_in_force_is_lost_and_its_own_only_waits() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { epoch_blocks: Some(10_000), ..quick(4) });
+    let own = format!("--home net/node3 --scheme ed25519 --node {}", api(&net, 0));
+    net.kill(&[3]).unwrap();
+    sandbox.ok(&format!("key rotate {own}"));
+    fs::remove_file(sandbox.path("net/node3/keys/ed25519.0.key")).unwrap();
+    assert!(sandbox.fails("refused", &format!("key register {own}")).contains("has taken force"));
+}
+
+#[test]
 fn a_switch_is_on_time_although_three_of_ten_nodes_die_after_the_cut_off() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&of_version_5(10, 100));
