@@ -104,6 +104,8 @@ impl Mesh {
         if let Some(configured) = configured {
             self.configured = configured;
             self.retarget();
+            // A validator that is no longer listed keeps its link, but must not be believed as before.
+            self.reroute();
         }
         let new_seats = self.board.new_seats.lock().take();
         if let Some(new_seats) = new_seats.filter(|it| *it != self.credentials.new_seats) {

@@ -227,6 +227,43 @@ async fn a_follower_that_only_an_unlisted_validator_has_dialled_is_stranded_unti
     follower.ready().await.get(paths::SUPPLY).await.ok();
 }
 
+/// A ready follower whose peers are three of seven validators. Two of those reach only the follower.
+async fn beside_two_cut_off_peers(net: &Net) -> Extra<'_> {
+    for index in 0..7 {
+        let home = net.localnet.home(index);
+        let peers = (0..5).filter(|_| index < 5).map(|it| peer(net, it).parse().unwrap()).collect();
+        home.write_config(&Config { peers, discover: false, ..home.config().unwrap() }).unwrap();
+    }
+    net.localnet.start(&net.localnet.all()).unwrap();
+    let follower = Extra::start(net, peer(net, 0), None).await.ready().await;
+    let peers = [0, 5, 6].map(|index| peer(net, index).parse().unwrap()).into();
+    follower.home.write_config(&Config { peers, ..follower.config.clone() }).unwrap();
+    until("it has linked to the two", async || {
+        let unknown = follower.get(paths::NETWORK).await.ok()["unknown"].take();
+        let is_linked = unknown.as_array()?.iter().all(|id| id != 5 && id != 6);
+        (is_linked && follower.get(paths::SUPPLY).await.status == 503).then_some(())
+    })
+    .await;
+    follower
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is ready, and answers no read")]
+async fn known_limit_a_follower_is_not_ready_while_most_of_its_peers_are_cut_off() {
+    let net = Net::stopped(&settings(7));
+    let follower = beside_two_cut_off_peers(&net).await.ready().await;
+    assert!(follower.get(paths::SUPPLY).await.status == 200, "it is ready, and answers no read");
+}
+
+#[tokio::test]
+async fn validators_that_are_taken_out_of_a_followers_peers_stop_counting_with_no_restart() {
+    let net = Net::stopped(&settings(7));
+    let follower = beside_two_cut_off_peers(&net).await;
+    follower.home.write_config(&follower.config).unwrap();
+    until("it reads", async || (follower.get(paths::SUPPLY).await.status == 200).then_some(()))
+        .await;
+}
+
 #[tokio::test]
 async fn a_follower_claims_nothing_of_validators_that_it_has_no_link_to() {
     let net = Net::up(&settings(4)).await;
