@@ -39,7 +39,10 @@ fn start(sandbox: &Sandbox, node: &Node, source: &Source, resumes: bool) -> Star
             .is_some_and(|it| it.starts_with("held back"))
         {
             match resumes {
-                true => drop(sandbox.run("resume --home net/node0")),
+                true => {
+                    let Status { height, hash, .. } = now.unwrap();
+                    sandbox.run(&format!("resume --home net/node0 --at {height}:{hash}"));
+                }
                 false => start = Some(Start::HeldBack),
             }
         } else if now.is_some_and(|it| it.voting)
