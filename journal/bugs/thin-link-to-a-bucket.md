@@ -12,3 +12,4 @@
 The library's variable `AWS_TIMEOUT`, which no page named, has no effect any more.
 
 **Tests.** `a_part_is_written_and_read_back_over_a_link_that_takes_long_for_it`, `a_store_that_falls_silent_before_or_within_its_answer_fails_with_no_loss`.
+Expected to fail: `known_limit_a_write_that_gets_no_answer_fails_as_soon_as_a_read_would`.

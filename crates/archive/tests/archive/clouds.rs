@@ -347,3 +347,26 @@ fn a_store_that_falls_silent_before_or_within_its_answer_fails_with_no_loss() {
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "the write still waits")]
+fn known_limit_a_write_that_gets_no_answer_fails_as_soon_as_a_read_would() {
+    let (events, event) = mpsc::channel();
+    let taken = events.clone();
+    let url = serve(move |head| match head {
+        _ if is_listing(head) => listing(&[]),
+        _ if head.starts_with("put") => {
+            taken.send("it is taken").unwrap();
+            loop {
+                thread::park();
+            }
+        }
+        _ => refusal(404, "NoSuchKey"),
+    });
+    let archive = open("s3", &settings("s3", &url).concat()).unwrap();
+    thread::spawn(move || {
+        write_a_body(&archive, 8 << 20).map_err(|_| events.send("it has failed"))
+    });
+    assert_eq!(event.recv(), Ok("it is taken"));
+    assert_eq!(event.recv_timeout(LONG), Ok("it has failed"), "the write still waits");
+}
