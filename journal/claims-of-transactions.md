@@ -48,6 +48,12 @@ A transaction that makes a claim takes two blocks in place of one, two entries o
 On a network that began before version 6, each message also asks the log for [names in quotes](bugs/holes-in-the-claims-of-transactions.md#the-second-tester).
 A transaction that meets a payment under another spelling never gets a status, even if the amounts differ. Release 0.4.0 paid it, and its gateways still do.
 
+A tester saw three more costs, in few runs. None has a test.
+
+- In a halt of 19 s, release 0.4.0 waited and then settled a new transaction. Now it gets 503 `stalled` after 10 s, since the log is read first.
+- On version 5 the claims use up time. A transaction whose `RjctTm` lay 2.2 blocks ahead got `TM01`. With blocks of 10 s, one took 30 s of the 31 that a request may take.
+- A suspended account's unpayable transaction with no UETR gets 503 `suspended`, where release 0.4.0 gave `RJCT`.
+
 ## What remains
 
 A payment with no mark cannot be told from another with its reference, amount and bank, since the chain has nothing else of it. Those are all payments of 0.4.0 or of JSON, and those with a UETR up to version 5.

@@ -21,3 +21,9 @@ A gateway also pays under a member id or a branch's BIC in another case once the
 | Refuse a reference that begins like a BIC in small letters | `invoices/7` does, and release 0.4.0 takes it |
 
 **Expected to fail:** `known_limit_a_transaction_meets_a_payment_under_its_bic_in_mixed_case`, `known_limit_a_transfer_meets_a_transaction_under_its_bic_in_small_letters`.
+
+## A space before the TxId
+
+A tester of payments saw that a transaction whose `TxId` begins with a space and a JSON payment under `BIC/ TXID` both pay. A message's fields are trimmed, and a JSON reference keeps its inner spaces. The tester's find came too late for an attempt.
+
+**Expected to fail:** `known_limit_a_payment_meets_a_transaction_whose_txid_begins_with_a_space`.

@@ -33,3 +33,17 @@ A tester of payments and a second reader then tried that fix.
 | The unpaid `inv/7` was called settled, since `INV/7` had the memo `INV 7 ACME` | Only the memo's shape counted | It needs a listed currency and the order's digits | `a_namesake_is_no_transaction_for_a_memo_that_only_has_its_shape` |
 | In a halt, the repeat of `inv/7` got 503 | One read asked for an absent spelling too | Its own reference comes first | `the_repeat_of_a_payment_with_a_slash_gets_its_outcome_in_a_halt` |
 | In a halt, five resends at once took up to 32 s | They waited in turn for a read of the currency | Those that wait together share its failure | None, since tests assert no speed |
+
+## The third tester
+
+Another tester of payments tried those fixes. No tester has tried the three below.
+
+| What happened | Cause | Fix | Test |
+|---|---|---|---|
+| Two payments under one `TxId` both got `ACSC` if they overlapped at the raise to version 6, or at a copy that was paused through it | A plan of version 5 had no mark to compare with the memo's | Every plan knows its mark, though only those of version 6 write it | `a_plan_of_version_5_heeds_the_mark_of_a_payment_after_the_raise` |
+| In an asset such as `CNH`, a paid transaction was called unpaid under another spelling, and was paid again in JSON | The fix of the namesake asked for a currency of ISO 4217 | The code of the account's asset counts too | `a_transaction_in_an_unlisted_currency_is_found_under_another_spelling` |
+| In a halt, a paid transaction got 503 once its `RjctTm` had passed | It was then planned as a cancellation, and so asked for a marking claim that version 6 never makes | A payment whose memo has its mark needs no such read | `a_late_resend_asks_for_a_marking_claim_only_if_its_payment_has_no_mark` |
+
+The tester also saw once, at the raise, that the answer for a `TxId` changed between `ACSC` and 409. The first and the third cause would each explain that, but it was not traced.
+
+If two payments race under one `TxId` on version 5, the loser's cancellation can come before the winner's payment, by reading. Both then get `AM05`, and nothing is paid.

@@ -28,3 +28,15 @@ We tried demanding the proof of the statement before each such payment. That clo
 Each `transfer` would also read its account's whole statement. Waiting for every node would let one silent node stop all payments. Reading only a short and unpruned statement would narrow the hole, and was not built.
 
 **Expected to fail:** `known_limit_a_liar_beside_a_silent_node_does_not_hide_what_was_paid_in_quotes`.
+
+## Still open: release 0.4.0 pays in quotes beside a running gateway
+
+A tester of payments had a gateway of 0.4.0 pay `"INV-1"` while a new one ran. The new one looked `INV-1` up as settled, and then paid it again. Its pacs.008 route does see such a payment.
+By reading, a teller keeps the account's state from its start, and takes no later order to be in quotes. On version 5 an older program can still make one.
+Asking every node before each bulk would close it, at the cost that [is described above](#gateways-and-tellers). The find came too late to try that.
+
+**Expected to fail:** `known_limit_a_gateway_meets_what_is_paid_in_quotes_while_it_runs`.
+
+## Not tried
+
+The pacs.008 route asks for a UETR in quotes, but not for the other spellings of a UUID that release 0.1 gave references of their own. By reading, a transaction would pay such a payment again. Nobody has tried it. The same goes for an eight-letter `BIC/TXID` in quotes.

@@ -11,6 +11,9 @@ The first try still failed for a transaction with no UETR. It asked for the othe
 
 ## What remains
 
-The test of [a related fix](holes-in-the-claims-of-transactions.md#the-second-tester) showed that the repeat of any JSON payment gets its outcome 7 s into a halt, and 504 after 13 s. Release 0.4.0 does the same. The likely cause is that the client sends no order to a node that is not ready, and learns an earlier outcome only by sending. That was not traced. The answer is safe, since the caller sends the same again.
+The test of [a related fix](holes-in-the-claims-of-transactions.md#the-second-tester) showed that the repeat of any JSON payment gets its outcome 7 s into a halt, and 504 after 13 s. Release 0.4.0 does the same. The answer is safe, since the caller sends the same again.
+
+A second reader found the cause, by reading alone. A node fails `/readyz` after 5 s with no commit, and the client probes that every 5 s. It sends no order to a stalled node, and learns an earlier outcome only by sending. So repeats stop 5 to 10 s into a halt, by the phase of the probes.
+`a_copy_that_verifies_an_old_block_in_a_halt_stays_unready` needs a repeat after 8 s, and so could have failed by chance. Its node now passes those probes, through a relay.
 
 **Expected to fail:** `known_limit_a_repeat_gets_its_outcome_late_in_a_halt`.

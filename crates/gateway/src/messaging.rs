@@ -41,9 +41,19 @@ impl Messaging {
         })
     }
 
+    pub(crate) async fn currency(&self, light: &Light) -> Answer<Currency> {
+        self.currency_of(self.terms(light).await?)
+    }
+
+    /// Whether ISO 4217 lists `code`, or the account's asset has it.
+    pub(crate) async fn is_currency(&self, light: &Light, code: &str) -> Answer<bool> {
+        Ok(Currency::new(code, None).is_ok()
+            || self.terms(light).await?.is_some_and(|it| it.code.as_str() == code))
+    }
+
     /// An asset's code and decimals never change, but the first asset can get them at any block. Until
     /// it has, each call takes a read that began after it. Calls that wait together share one.
-    pub(crate) async fn currency(&self, light: &Light) -> Answer<Currency> {
+    async fn terms(&self, light: &Light) -> Answer<Option<AssetTerms>> {
         let asked = Instant::now();
         let terms = in_time(async {
             let mut known = self.terms.lock().await;
@@ -57,7 +67,7 @@ impl Messaging {
             }
             known.0.clone()
         });
-        self.currency_of(terms.await?)
+        terms.await
     }
 
     /// As [`Self::currency`], for what has happened up to the verified `height`. It works in a halt.

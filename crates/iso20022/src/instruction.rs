@@ -34,6 +34,8 @@ pub struct Instruction {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct Intent {
     pub summary: Option<Summary>,
+    /// Up to protocol version 5 its own memo lacks this, but it can meet a payment of a later version.
+    pub mark: Mark,
     pub has_uetr: bool,
     pub agent: Agent,
     pub amount: Option<Amount>,
@@ -90,9 +92,8 @@ impl Instruction {
 
     /// Its [`marking`](Self::marking), unless the outcome `first` of its reference needs no such check.
     pub fn marking_for(&self, sender: AccountId, first: Proved) -> Option<&Claim> {
-        let has_mark = self.intent.summary.as_ref().is_some_and(|it| it.mark.is_some());
-        let is_own = || matches!(self.ending(sender, first), Some(Ending::Own(_)));
-        self.marking.as_ref().filter(|_| first.may_pay() && !(has_mark && is_own()))
+        let has_mark = || self.payment(sender, first.id, Some(&self.intent.mark)).is_some();
+        self.marking.as_ref().filter(|_| first.may_pay() && !has_mark())
     }
 
     /// `None` if its reference has a payment that may or may not be this one, or an open hold that may
@@ -121,19 +122,25 @@ impl Instruction {
     /// What the outcome `first` of its reference is to it. `None` if that takes the order's block.
     pub fn ending(&self, sender: AccountId, first: Proved) -> Option<Ending> {
         let bare = Order::new(sender, self.reference, first.id.last_valid(), self.action.clone());
-        let mut order = Order { details: self.details.clone(), ..bare };
+        let order = Order { details: self.details.clone(), ..bare };
         if order.id() == first.id {
             return Some(Ending::Own(first));
         } else if !first.may_pay() {
             return Some(Ending::Other(first, None));
         }
         // It may have been paid before it became too late, or before memos had marks.
-        let Intent { summary, receiver, amount, .. } = self.intent.clone();
-        order.action = Action::Pay { receiver: receiver?, amount: amount? };
-        [Summary { mark: None, ..summary.clone()? }, summary?].iter().find_map(|summary| {
-            order.details.memo = summary.memo();
-            (order.id() == first.id).then(|| Ending::Other(first, Some(order.clone().into())))
-        })
+        let marks = [None, Some(&self.intent.mark)];
+        let paid = marks.into_iter().find_map(|mark| self.payment(sender, first.id, mark))?;
+        Some(Ending::Other(first, Some(paid.into())))
+    }
+
+    /// The order `id`, if that is its payment with `mark` in the memo.
+    fn payment(&self, sender: AccountId, id: TransferId, mark: Option<&Mark>) -> Option<Order> {
+        let Intent { summary, receiver, amount, .. } = &self.intent;
+        let action = Action::Pay { receiver: (*receiver)?, amount: (*amount)? };
+        let memo = Summary { mark: mark.cloned(), ..summary.clone()? }.memo();
+        let bare = Order::new(sender, self.reference, id.last_valid(), action);
+        Some(Order { details: Details { created: None, memo }, ..bare }).filter(|it| it.id() == id)
     }
 }
 
@@ -158,10 +165,12 @@ impl Intent {
                 } else {
                     has_receiver.then_some(true)
                 };
-                match paid.mark.as_ref().zip(own.mark.as_ref()).filter(|(paid, own)| paid != own) {
+                match paid.mark.filter(|it| *it != self.mark) {
                     None => is_met,
                     // A bank may use a TxId again.
-                    Some((Mark::Id(_), Mark::Id(_))) if !self.has_uetr => Some(false),
+                    Some(Mark::Id(_)) if matches!(self.mark, Mark::Id(_)) && !self.has_uetr => {
+                        Some(false)
+                    }
                     // It is another payment, or a resend with a mended field.
                     Some(_) => is_met.filter(|&is_met| !is_met),
                 }

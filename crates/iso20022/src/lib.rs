@@ -30,7 +30,7 @@ pub use plan::{Scheme, names_head_office, reference_of_text};
 pub use report::{Fault, Status};
 pub use scan::{MAX_BYTES, MAX_DEPTH, MAX_TRANSACTIONS};
 pub use statement::Statement;
-pub use summary::is_of_transaction;
+pub use summary::currency_in_memo;
 
 /// Why a message cannot be read or written.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

@@ -46,7 +46,8 @@ impl Scheme<'_> {
         let has_past = self.first_version <= ProtocolVersion::V5;
         let instruction = |(fields, reference): (&Fields, Reference)| {
             let agent = paid_agent(header, fields);
-            let (amount, summary) = (self.amount(fields), Summary::of(fields, &agent, may_mark));
+            let (amount, mark) = (self.amount(fields), Mark::of(fields));
+            let summary = Summary::of(fields, &agent, may_mark.then(|| mark.clone()));
             let receiver = self.directory.account(&agent, self.currency);
             let due = due::require(&self.now, header, fields);
             let payment = totals.clone().and_then(|()| {
@@ -63,9 +64,8 @@ impl Scheme<'_> {
             let lock = spelling(fields).map(|(agent, id)| hashed(agent, id));
             let lock = lock.filter(|it| aliases.contains(it)).map(Claim::lock);
             aliases.extend(quoted(fields).filter(|_| has_past));
-            let marking = (has_past && !has_uetr).then(|| {
-                Claim::marking(hashed("pacs.008 mark", &reference.to_string()), &Mark::of(fields))
-            });
+            let marking = (has_past && !has_uetr)
+                .then(|| Claim::marking(hashed("pacs.008 mark", &reference.to_string()), &mark));
             let unmarked = marking.clone().filter(|_| !may_mark && payment.is_ok());
             Instruction {
                 reference,
@@ -79,6 +79,7 @@ impl Scheme<'_> {
                 intent: Intent {
                     namesakes: self.directory.namesakes(&agent),
                     summary,
+                    mark,
                     has_uetr,
                     agent,
                     amount: amount.ok(),

@@ -7,7 +7,7 @@ use keyturn_crypto::Hash;
 
 use crate::directory::Agent;
 use crate::elements::CUSTOMERS;
-use crate::money::{Currency, Decimal};
+use crate::money::Decimal;
 use crate::scan::Fields;
 
 const MARK_DIGITS: usize = 8;
@@ -54,12 +54,12 @@ impl Mark {
 }
 
 impl Summary {
-    pub fn of(fields: &Fields, agent: &Agent, may_mark: bool) -> Option<Self> {
+    pub fn of(fields: &Fields, agent: &Agent, mark: Option<Mark>) -> Option<Self> {
         Some(Self {
             currency: fields.currency.clone(),
             sum: Decimal::parse(fields.get("IntrBkSttlmAmt")?)?,
             agent: agent.ids().next()?.to_owned(),
-            mark: may_mark.then(|| Mark::of(fields)),
+            mark,
         })
     }
 
@@ -98,14 +98,11 @@ impl fmt::Display for Mark {
     }
 }
 
-/// Whether a pacs.008 has made `order`, whose memo then has a currency and the digits of its amount.
-pub fn is_of_transaction(order: &Order) -> bool {
+/// The currency's code in the memo of `order`, if that has a transaction's shape and the digits of its
+/// amount.
+pub fn currency_in_memo(order: &Order) -> Option<String> {
     let digits = |number: String| number.replace('.', "").trim_matches('0').to_owned();
-    let (Some(it), Action::Pay { amount, .. }) =
-        (Summary::read(&order.details.memo), &order.action)
-    else {
-        return false;
-    };
-    Currency::new(&it.currency, None).is_ok()
-        && digits(it.sum.to_string()) == digits(amount.0.to_string())
+    let Action::Pay { amount, .. } = &order.action else { return None };
+    let it = Summary::read(&order.details.memo)?;
+    (digits(it.sum.to_string()) == digits(amount.0.to_string())).then_some(it.currency)
 }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use keyturn_chain::{Outcome, Reference};
 use keyturn_client::{Record, ReferenceText};
-use keyturn_iso20022::{Claim, is_of_transaction, names_head_office, reference_of_text};
+use keyturn_iso20022::{Claim, currency_in_memo, names_head_office, reference_of_text};
 
 use super::pay::conflict;
 use crate::App;
@@ -75,11 +75,12 @@ impl App {
             (None, Some(paid)) if paid.outcome == Outcome::Settled => {
                 let read = async {
                     match Box::pin(self.light().receipt_of(paid)).await {
-                        Err(error) if error.is_pruned() => Ok(false),
-                        receipt => Ok(is_of_transaction(&receipt?.transfer.order)),
+                        Err(error) if error.is_pruned() => Ok(None),
+                        receipt => Ok(currency_in_memo(&receipt?.transfer.order)),
                     }
                 };
-                self.queued_read(read).await?.then_some(paid)
+                let Some(code) = self.queued_read(read).await? else { return Ok(None) };
+                self.gateway.messaging.is_currency(self.light(), &code).await?.then_some(paid)
             }
             _ => None,
         };

@@ -37,6 +37,8 @@ struct Bank {
     currency: Currency,
     directory: Directory,
     version: ProtocolVersion,
+    /// That of the genesis, if the version has been raised.
+    raised_from: Option<ProtocolVersion>,
 }
 
 impl Bank {
@@ -48,6 +50,7 @@ impl Bank {
             currency: Currency::new(currency, None).unwrap(),
             directory,
             version: ProtocolVersion::V5,
+            raised_from: None,
         }
     }
 
@@ -57,10 +60,10 @@ impl Bank {
 
     /// It is 5 January 2027 in its zone, and still the day before in UTC.
     fn plan(&self, text: &str) -> keyturn_iso20022::Result<Vec<Instruction>> {
-        let Self { currency, directory, version } = self;
+        let Self { currency, directory, version, raised_from } = self;
+        let first_version = raised_from.unwrap_or(*version);
         let now = "2027-01-05T08:00+11:00[+11:00]".parse().unwrap();
-        let scheme =
-            Scheme { currency, directory, now, version: *version, first_version: *version };
+        let scheme = Scheme { currency, directory, now, version: *version, first_version };
         let message = Message::parse(text.as_bytes())?;
         message.objection().map_or_else(|| scheme.plan(&message), Err)
     }

@@ -92,7 +92,9 @@ fn every_amount_is_paid_to_its_last_digit() {
 fn only_the_uetr_or_the_debtor_agents_own_id_names_a_payment() {
     let bank = Bank::usual();
     assert_eq!(bank.only(TRANSFER).reference.to_string(), "3f2b8c1e7a454d099b6e000000000001");
-    assert_eq!(bank.only(&edited("-1<", "-2<").replace("12.50", "12.5")), bank.only(TRANSFER));
+    let renamed = edited("-1<", "-2<").replace("12.50", "12.5");
+    assert_eq!(order(&bank, &renamed), order(&bank, TRANSFER));
+    assert_eq!(bank.only(&renamed.replace("INV-2", "INV-1")), bank.only(TRANSFER));
     let by_id = edited(UETR, "");
     for text in [&by_id, &by_id.replace("AAAADEFF", "AAAADEFFXXX")] {
         assert_eq!(bank.only(text).reference.0, Hash::raw(b"AAAADEFFXXX/TX-1").0[..16]);
@@ -289,4 +291,26 @@ fn a_payment_with_no_mark_is_known_without_its_block() {
     let late = within("<RjctTm>10:00:00</RjctTm>");
     assert!(bank.only(&late).ending(account(0), first).is_some());
     assert!(bank.only(&text.replace("12.50", "12")).ending(account(0), first).is_none());
+}
+
+#[test]
+fn a_plan_of_version_5_heeds_the_mark_of_a_payment_after_the_raise() {
+    let (old, new) = (&Bank::usual(), &Bank { version: ProtocolVersion::V6, ..Bank::usual() });
+    for (text, answer) in [(TRANSFER, "none"), (&edited(UETR, ""), "AM05")] {
+        let first = &order(new, text);
+        assert_eq!(after(first, old, &text.replace("INV-1", "INV-2")), answer);
+        assert_eq!(after(first, old, text), "ACSC");
+    }
+}
+
+#[test]
+fn a_late_resend_asks_for_a_marking_claim_only_if_its_payment_has_no_mark() {
+    let (old, raised_from) = (&Bank::usual(), Some(ProtocolVersion::V5));
+    let new = &Bank { version: ProtocolVersion::V6, raised_from, ..Bank::usual() };
+    let late = new.only(&within("<RjctTm>10:00:00</RjctTm>").replace(UETR, ""));
+    let asks = |payer| {
+        let first = Proved { id: order(payer, &edited(UETR, "")).id(), ..proved(Outcome::Settled) };
+        late.marking_for(account(0), first).is_some()
+    };
+    assert_eq!([old, new].map(asks), [true, false]);
 }

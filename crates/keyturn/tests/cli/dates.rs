@@ -18,16 +18,21 @@ fn now_ms() -> u64 {
     std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
 }
 
-/// The answer of a command whose clock is off by `offset`.
-fn with_clock(sandbox: &Sandbox, offset: &str, words: &str) -> Value {
+/// Puts the clock of `command` off by `offset`.
+pub fn shift_clock(command: &mut std::process::Command, offset: &str) {
     // The program `faketime` fails if a killed process of the same id has left its semaphore behind.
     let folders = std::fs::read_dir("/usr/lib").unwrap().flatten();
     let mut places = folders.map(|it| it.path().join("faketime/libfaketimeMT.so.1"));
-    let mut command = sandbox.command(BINARY);
     command.env("LD_PRELOAD", places.find(|it| it.exists()).expect("faketime is installed"));
     command.envs([("FAKETIME_DONT_FAKE_MONOTONIC", "1"), ("FAKETIME_FORCE_MONOTONIC_FIX", "0")]);
-    let output = command.env("FAKETIME", offset).arg("--json").args(words.split(' ')).output();
-    let output = output.unwrap();
+    command.env("FAKETIME", offset);
+}
+
+/// The answer of a command whose clock is off by `offset`.
+fn with_clock(sandbox: &Sandbox, offset: &str, words: &str) -> Value {
+    let mut command = sandbox.command(BINARY);
+    shift_clock(&mut command, offset);
+    let output = command.arg("--json").args(words.split(' ')).output().unwrap();
     serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"))
 }
 

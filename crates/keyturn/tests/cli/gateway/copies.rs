@@ -9,6 +9,7 @@ use keyturn::localnet::{Init, free_ports};
 use keyturn_payments::period::now_ms;
 
 use super::{Gateway, earlier, ok, orders, refused, with};
+use crate::dates::shift_clock;
 use crate::operators::api;
 use crate::paying::short_window;
 use crate::relay::{Fault, LOG, Relay};
@@ -173,7 +174,9 @@ fn a_copy_that_verifies_an_old_block_in_a_halt_stays_unready() {
     let (sandbox, net) = with_bank(&quick(2));
     let (order, refusal) = (orders(&sandbox), || Fault::Refuse(keyturn_api::ErrorCode::Pruned));
     let is_cut = Arc::new(AtomicBool::new(false));
-    let mute = Relay::new(api(&net, 0), "statement|follow|/commits", refusal());
+    // A client sends no repeat to a node that it has seen to be unready.
+    let willing = Relay::new(api(&net, 0), "/readyz", Fault::Instead("/healthz".into()));
+    let mute = Relay::new(&willing.url, "statement|follow|/commits", refusal());
     let node = Relay::new(&mute.url, "/v1/status", Fault::While(is_cut.clone(), refusal().into()));
     let gateway = Gateway::start(&sandbox, &format!("--from bank --node {}", node.url));
     let is_ready = || gateway.get("/readyz").0 == 200;
@@ -208,4 +211,21 @@ fn known_limit_a_gateway_is_unready_six_seconds_into_a_halt() {
         net.resume(&[0]).unwrap();
         assert_eq!(status, 503, "it is still ready");
     }
+}
+
+#[test]
+#[should_panic(expected = "it is still ready")]
+fn known_limit_a_gateway_with_a_slow_clock_is_unready_in_a_halt() {
+    let (sandbox, net) = with_bank(&quick(2));
+    let mut command = sandbox.keyturn("gateway --from bank");
+    shift_clock(&mut command, "-120");
+    let gateway = Gateway::run(&sandbox, command, free_ports(1).unwrap());
+    until("it is ready", || gateway.get("/readyz").0 == 200);
+    net.kill(&[1]).unwrap();
+    let halt = now_ms();
+    until("25 seconds pass", || now_ms() > halt + 25_000);
+    until("ten more seconds pass", || {
+        assert_eq!(gateway.get("/readyz").0, 503, "it is still ready");
+        now_ms() > halt + 35_000
+    });
 }

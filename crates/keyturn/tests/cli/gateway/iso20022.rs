@@ -573,19 +573,67 @@ fn another_payment_under_a_txid_of_version_5_is_not_settled_before_or_after_the_
 fn of_two_transactions_that_race_under_one_txid_on_version_5_only_a_paid_one_is_settled() {
     let (sandbox, _net) = with_bank_on_version_5();
     let copies = [(); 2].map(|()| start(&sandbox, "BBBBFRPP", "test:1"));
-    let mut settled = 0;
-    for number in 0..8 {
+    let race = |number: u32, ids: [&str; 2]| {
         let text = by_txid().replace("TX-1", &format!("TX-{number}"));
-        let texts = [text.replace("INV-1", "INV-2"), text];
-        settled += std::thread::scope(|scope| {
+        let texts = ids.map(|id| text.replace("INV-1", id));
+        std::thread::scope(|scope| {
             let (copies, texts) = (&copies, &texts);
             let callers = [0, 1].map(|it| scope.spawn(move || post(&copies[it], &texts[it])));
-            let answers = callers.map(|it| it.join().unwrap());
-            assert!(answers.iter().all(|it| [200, 409].contains(&it.0)), "{answers:?}");
-            answers.iter().filter(|it| it.1.to_string().contains(">ACSC<")).count() as u64
-        });
+            callers.map(|it| it.join().unwrap())
+        })
+    };
+    let status = |answer: (u16, Value)| match answer.0 {
+        409 => "none".to_owned(),
+        _ => texts(&ok(answer), &["TxSts", "Cd"]),
+    };
+    let mut settled = 0;
+    for number in 0..8 {
+        let mut both = race(number, ["INV-1", "INV-2"]).map(status);
+        both.sort();
+        // The loser's cancellation can come before the winner's payment.
+        assert!(both == ["ACSC", "none"] || both == ["RJCT AM05"; 2], "{both:?}");
+        settled += u64::from(both[0] == "ACSC");
     }
-    assert_eq!(balance(&sandbox), 1000 - 100 * settled);
+    assert_eq!(race(8, ["INV-1"; 2]).map(status), ["ACSC"; 2]);
+    assert_eq!(balance(&sandbox), 900 - 100 * settled);
+}
+
+#[test]
+fn a_transaction_in_an_unlisted_currency_is_found_under_another_spelling() {
+    let (sandbox, net) = with_bank(&quick(1));
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--asset CNH --decimals 2 --issuer test:0"));
+    let shop = sandbox.ok("account show test:1")["id"].take();
+    std::fs::write(sandbox.path("agents.csv"), format!("agent,account\nBBBBFRPP,{shop}\n"))
+        .unwrap();
+    let gateway = Gateway::start(&sandbox, "--from bank --directory agents.csv");
+    let text = by_txid().replace("EUR", "CNH").replace("AAAADEFF", "AAAADEFF123");
+    assert_eq!(statuses(&gateway, &text), "ACSC");
+    assert_eq!(gateway.read("/v1/payments/aaaadeff123%2FTX-1")["outcome"], "settled");
+    refused(409, "conflict", gateway.pay(&orders(&sandbox)("aaaadeff123/TX-1", 100)));
+    assert_eq!(balance(&sandbox), 900);
+}
+
+#[test]
+#[should_panic(expected = "both have paid")]
+fn known_limit_a_gateway_meets_what_is_paid_in_quotes_while_it_runs() {
+    let (sandbox, _net) = with_bank_on_version_5();
+    let (gateway, order) = (Gateway::start(&sandbox, "--from bank"), orders(&sandbox));
+    gateway.read("/v1/account");
+    // Release 0.4.0 paid the text in quotes under this reference.
+    let quoted = "\"rent\"".parse::<ReferenceText>().unwrap().reference();
+    sandbox.ok(&format!("transfer --from bank --to test:1 --amount 100 --reference {quoted}"));
+    gateway.pay(&order("rent", 100));
+    assert_eq!(balance(&sandbox), 900, "both have paid");
+}
+
+#[test]
+#[should_panic(expected = "both have paid")]
+fn known_limit_a_payment_meets_a_transaction_whose_txid_begins_with_a_space() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
+    assert_eq!(statuses(&gateway, &by_txid().replace("TX-1", " TX-1")), "ACSC");
+    gateway.pay(&orders(&sandbox)("AAAADEFF/ TX-1", 100));
+    assert_eq!(balance(&sandbox), 900, "both have paid");
 }
 
 #[test]
