@@ -9,6 +9,7 @@
 **Fix.** The command succeeds only once the chain shows one of the two. It gives a running node 20 blocks for that, and then fails and says to start the node or put the file back.
 
 **A hole in it,** by a further tester: before the cut-off the lost key is only registered, and the command passed. It now fails there too if the node does not vote. A node that stops after the command can still have the key take force, and a follower that cannot see the node lets it pass.
+Both are so since the lost key stays registered, which `known_limit_a_lost_rotation_is_withdrawn_once_register_passes` shows.
 
 The command also passed if its registration committed in the epoch's last block, since the lost key was then already in force. It now fails while its own key only waits beside a lost one in force.
 

@@ -9,6 +9,7 @@
 | `a_lost_damaged_or_swapped_object…` | Its last look-up expected `pruned` at once. A node says `busy` until it has checked all that it suspects. | The first answer that is not `busy` must be `pruned`. |
 | `a_key_that_the_token_has_lost…` | It read a warning of the halt as part of the JSON. | It reads the JSON alone. |
 | `a_flood_of_openings…` | In half of all runs, `select!` started the payer's twelve timers before the flood signed its first 80 requests. If that took 12 s, all payments left at once, and the test ended as the flood began. | It signs those first. |
+| `a_pruning_node_archives_skipped_bodies_that_its_peer_has_without…` | Once, on an overloaded machine, a reference that was never used got `pruned`. By reading, that search needs every epoch, and the test had waited only for its payment's to be archived. Sixteen copies at once did not show it again. | It waits for all. |
 | `four_operators_get_from_the_ceremony…` | The manual waited for `held back` anywhere in a status, which also lists other validators that are. `resume` then came too early. | It waits for the node's own line. |
 | `an_upgrade_with_kills_at_the_activation…` | Its load runs inside the process of all tests. It fell 5 and 11 s behind there, against 30 ms alone, and transfers that live for 9 s were refused. | See below. |
 | `a_pruned_long_draft_is_not_paid_now…` | A command that takes 5 s timed out after 20 s. Its two relays run in the same process. | See below. |

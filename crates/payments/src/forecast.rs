@@ -47,9 +47,9 @@ pub enum Purpose {
 }
 
 impl Purpose {
-    /// A run that allows duplicates is of a file too, which a later run may check.
+    /// A draft, or a run that allows duplicates, is of a file too, which a later run may check.
     pub(crate) fn may_be_of_file(self) -> bool {
-        matches!(self, Self::Sign | Self::SignFile)
+        matches!(self, Self::Sign | Self::SignFile | Self::Submit)
     }
 }
 

@@ -251,8 +251,13 @@ async fn beside_two_cut_off_peers(net: &Net) -> Extra<'_> {
 #[should_panic(expected = "it is ready, and answers no read")]
 async fn known_limit_a_follower_is_not_ready_while_most_of_its_peers_are_cut_off() {
     let net = Net::stopped(&settings(7));
-    let follower = beside_two_cut_off_peers(&net).await.ready().await;
-    assert!(follower.get(paths::SUPPLY).await.status == 200, "it is ready, and answers no read");
+    let follower = beside_two_cut_off_peers(&net).await;
+    for _ in 0..20 {
+        let is_ready = follower.get(paths::READY).await.status == 200;
+        let reads = follower.get(paths::SUPPLY).await.status == 200;
+        assert!(reads || !is_ready, "it is ready, and answers no read");
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
 }
 
 #[tokio::test]

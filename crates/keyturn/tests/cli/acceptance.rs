@@ -128,6 +128,21 @@ fn register_passes_no_lost_rotation_of_a_stopped_node_before_the_cut_off() {
     assert!(sandbox.fails("refused", &register).contains("Start the node"));
 }
 
+/// Only its running node keeps that key out, so the key takes force if the node then stops.
+#[test]
+#[should_panic(expected = "the chain still has the lost key")]
+fn known_limit_a_lost_rotation_is_withdrawn_once_register_passes() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { epoch_blocks: Some(10_000), ..quick(4) });
+    let own = format!("--home net/node3 --scheme ed25519 --node {}", api(&net, 0));
+    let keys = || get(&net, 0, "/v1/schedule")["validators"][3]["keys"].take();
+    let working = keys();
+    sandbox.ok(&format!("key rotate {own}"));
+    fs::remove_file(sandbox.path("net/node3/keys/ed25519.1.key")).unwrap();
+    until("it passes", || sandbox.run(&format!("key register {own}")).0 == 0);
+    assert_eq!(keys(), working, "the chain still has the lost key");
+}
+
 #[test]
 fn register_fails_if_the_key_in_force_is_lost_and_its_own_only_waits() {
     let sandbox = Sandbox::new();

@@ -262,6 +262,10 @@ fn a_pruning_node_archives_skipped_bodies_that_its_peer_has_without_signatures()
     });
     // Bodies that it has only just fetched are still a gap in the archive.
     until("they are archived", || has(&sandbox, "history", "unsigned", height_of(&paid).0 / 10));
+    // A payment that was never made is sought in every epoch.
+    let is_archived =
+        |epoch| ["bodies", "unsigned"].iter().any(|it| has(&sandbox, "history", it, epoch));
+    until("so are all others", || (0..tip.0 / 10).all(is_archived));
     assert_served(&new, &paid);
 }
 

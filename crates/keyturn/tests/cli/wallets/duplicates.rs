@@ -149,10 +149,26 @@ fn results_show_an_edited_row_though_no_other_row_is_paid() {
 #[cfg(feature = "protocol-2")]
 #[test]
 fn a_killed_first_run_ties_its_paid_rows_to_the_file_though_all_are_edited() {
+    kill_the_first_run(&[], PAY);
+}
+
+#[cfg(feature = "protocol-2")]
+#[test]
+fn a_killed_submission_of_a_draft_ties_its_paid_rows_to_the_file_too() {
+    let draft = "payment draft day.csv --from bank --out draft";
+    kill_the_first_run(
+        &[draft, "payment sign draft --from bank --out draft"],
+        "payment submit draft",
+    );
+}
+
+#[cfg(feature = "protocol-2")]
+fn kill_the_first_run(preparations: &[&str], command: &str) {
     let (sandbox, net) = with_bank(&quick(1));
     write_rows(&sandbox, &["PAY-A,1", "PAY-B,2"]);
+    preparations.iter().for_each(|it| drop(sandbox.ok(it)));
     let deaf = Relay::new(&net.network.apis()[0], "/v1/transfers", Fault::Hang);
-    let mut run = sandbox.keyturn(&format!("{PAY} --node {}", deaf.url)).spawn().unwrap();
+    let mut run = sandbox.keyturn(&format!("{command} --node {}", deaf.url)).spawn().unwrap();
     crate::support::until("it sends", || !deaf.requests("/v1/transfers").is_empty());
     run.kill().and_then(|()| run.wait()).unwrap();
     // Two rows share a bulk, so this stands for the part of a long file that got through.
