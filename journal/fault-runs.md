@@ -157,3 +157,12 @@ Rule 68 stays timed. On starved cores a node archived an epoch in 2 to 30 s whil
 
 **A try on a machine with a load average of 300** (seed 4101) showed little. The links of a network on loopback pass through the driver, which then got no status for up to 12 s at a time.
 Both such networks got stuck, one with gaps of up to 40 s, and broke rules on time and progress but none on safety. The other two were ended unjudged.
+
+**Two of the four networks then ran apart** (seed 4104), at load averages of 140 to 300. Each played every episode and held every rule that is not timed. Neither passed.
+
+| Network | Held | Timed rules that broke |
+|---|---|---|
+| 4 on hosts, from version 6 | 74 | 34 (1.24 s), 68 (70 s), and 78 in 69 of 5,656 calls |
+| 7 from the real release 0.3, then still raised to 6 | 75 | 33 (16 s), 34 (1.21 s), 68 (119 s), and 78 in 952 of 14,310 calls |
+
+In the first, the slow calls were mostly look-ups at the dated account's gateways, while blocks kept their pace. Their median rose to between 2 and 5 s, and the lasting account's stayed at a second or less. Whether spare cores cure that is not known.
