@@ -9,3 +9,5 @@
 **Fix.** The copy has the docs, and each patched file is restored from the checkout. The first guess was that a patch itself no longer compiled.
 
 **Test.** `scripts/planted-bugs` itself.
+
+**One bug was then not caught.** The story that `no-whole-certificates` named passes with that bug planted, probably since its node now recovers in another way. Another story fails with it, and the patch names that one.
