@@ -1,0 +1,17 @@
+"""Holds the README's known issues to the tests that are expected to fail."""
+
+import re
+from pathlib import Path
+
+REPOSITORY = Path(__file__).parents[1]
+SECTION = (REPOSITORY / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+CELLS = re.findall(r"^\|.*\|(.*)\|$", SECTION, re.MULTILINE)
+NAMED = {name for cell in CELLS for name in re.findall(r"`(.*?)`", cell)}
+
+
+def test_the_readme_names_exactly_the_tests_that_are_expected_to_fail():
+    sources = [*REPOSITORY.glob("crates/**/*.rs"), *REPOSITORY.glob("clients/*/tests/*.py")]
+    sources += REPOSITORY.glob("check/tests/*.py")
+    pattern = re.compile(r"\b(?:fn |def test_)known_limit_(\w+)\(")
+    defined = {name for source in sources for name in pattern.findall(source.read_text())}
+    assert defined == NAMED
