@@ -124,3 +124,4 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [payment-cost](payment-cost.md) | What a payment costs a validator, and why it is hardly less than in 0.3 |
 | [block-limits](block-limits.md) | Why new networks have blocks of 64 MiB, and version 5 twice the outcomes |
 | [idle-cores](idle-cores.md) | Why nodes saturated with idle cores: slices side by side, even ticks and fewer places at a relay |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of 0.4.1 cost in waits, rates and memory |
