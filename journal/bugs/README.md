@@ -1,6 +1,6 @@
 # Bugs
 
-Each says who found the bug, how it showed, its cause, the fix and the test. The README lists [those that are open](../../README.md#known-issues).
+Each says who found the bug, how it showed, its cause, the fix and the test. The manual lists [those that are open](../../docs/known-issues.md).
 
 - [One node's refusal ended `account follow` in an outage](a-refusal-hid-an-outage.md)
 - [A stranger's memo ran as a formula, stopped a booking, or split a line](a-strangers-memo-was-more-than-text.md)
