@@ -11,6 +11,7 @@ mod reload;
 mod remote_keys;
 mod serve;
 mod timeline;
+mod tuning;
 mod upkeep;
 mod usage;
 mod verifier;
@@ -54,6 +55,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     let is_heir = inherited.is_some();
     let config = Arc::new(inherited.map_or_else(|| home.config(), Ok)?);
     let genesis = Arc::new(home.genesis()?);
+    let tuning = tuning::from_environment()?;
     process::prepare(config.workers.get())?;
     // It may wait for its addresses, and has nobody to say goodbye to until it listens.
     let exits_at_once = signals::exit_when_stopped()?;
@@ -107,7 +109,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     let (nonce, guarding) = (rand::random(), watch.guarding());
     let settings = Settings { validator, keyring: keyring.clone(), nonce, guarding };
     let guard = Guard::new(&recovered);
-    let mut replica = Replica::new(&genesis, settings, recovered).after(watch.waited());
+    let mut replica = Replica::new(&genesis, settings, recovered).tuned(tuning).after(watch.waited());
     if config.archive.is_some() {
         replica.handle(Duration::ZERO, Input::ArchiveUnread);
     }

@@ -10,8 +10,9 @@ use keyturn_mempool::GUEST_BYTES_A_SECOND;
 pub const ARCHIVE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The values that follow from the committee and the links. A simulator sets them, so that a network
-/// of a few validators meets the paths of a large one.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+/// of a few validators meets the paths of a large one, and a benchmark sets them to compare designs.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Tuning {
     pub columns: Option<u32>,
     /// The batches that a lane sends a block, from 1 to 4.
