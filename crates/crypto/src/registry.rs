@@ -148,6 +148,11 @@ impl ProtocolVersion {
         if cfg!(feature = "protocol-2") { Self::V6 } else { Self::FIRST }
     }
 
+    /// The version that a new network gets.
+    pub fn usual() -> Self {
+        Self::newest().min(Self::V6)
+    }
+
     pub fn allows(self, scheme: Scheme) -> bool {
         scheme.entry().is_some_and(|entry| entry.since <= self)
     }

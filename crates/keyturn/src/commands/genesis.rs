@@ -108,7 +108,7 @@ impl Build {
         let suite = founders.first().and_then(|first| first.keys.suite()).context("no founder")?;
         let accounts = keyturn_ledger::allocation(ceremony::read_accounts(&self.accounts)?);
         let usual = Genesis::new(self.name, time_ms, founders, accounts.code(BAD_INPUT)?);
-        let version = self.protocol_version.unwrap_or_else(ProtocolVersion::newest);
+        let version = self.protocol_version.unwrap_or_else(ProtocolVersion::usual);
         // Founders that build an earlier version's genesis with an earlier release get the same hash.
         let max_block_bytes = match version.has(Rule::ManyOutcomes) {
             true => BlockSettings::USUAL_BLOCK_BYTES,

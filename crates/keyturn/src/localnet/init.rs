@@ -128,7 +128,7 @@ fn draft_genesis(init: &Init, seats: &[Seat], secrets: &[SecretKey]) -> Result<G
     let time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let usual = Genesis::new(NAME.to_owned(), time_ms, founders, keyturn_ledger::allocation([])?);
     let genesis = Genesis {
-        version: init.protocol_version.unwrap_or_else(ProtocolVersion::newest),
+        version: init.protocol_version.unwrap_or_else(ProtocolVersion::usual),
         epoch_blocks: init.epoch_blocks.unwrap_or(20),
         block_ms: init.block_ms.unwrap_or(usual.block_ms),
         max_block_bytes: init.max_block_bytes.unwrap_or(BlockSettings::USUAL_BLOCK_BYTES),

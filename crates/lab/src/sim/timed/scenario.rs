@@ -182,7 +182,7 @@ impl Scenario {
             overload_ends: (name == Name::Overload).then_some(length * 4 / 7),
             bulk: 1,
             block_ms: 500,
-            version: ProtocolVersion::newest(),
+            version: ProtocolVersion::usual(),
             suite: if migrations.is_empty() { Suite::HYBRID } else { Suite::CLASSICAL },
             account_suite: match name {
                 Name::LatticeAccounts => Suite::LATTICE,
