@@ -72,6 +72,14 @@ impl Witness {
         signatures
     }
 
+    pub fn signatures_mut(&mut self) -> &mut Signatures {
+        let (Self::Single(signatures)
+        | Self::Rekey { signatures, .. }
+        | Self::Bulk { signatures, .. }
+        | Self::Atomic { signatures, .. }) = self;
+        signatures
+    }
+
     /// Puts the signed transfer together from the next of the `listed` orders.
     fn join<'a>(&self, listed: &mut impl Iterator<Item = &'a Order>) -> Option<Transfer> {
         let first = listed.next()?;

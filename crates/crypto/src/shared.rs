@@ -1,36 +1,117 @@
 //! Bytes that clones share.
 
+use std::cmp::Ordering;
+use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::io::{self, Read};
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 
 /// A longer value is read piece by piece, since its sender may lie about the length.
 const MAX_RESERVED_BYTES: usize = 32 << 10;
+/// A shorter value is copied as quickly as it is shared.
+const LEAST_BORROWED_BYTES: usize = 512;
 
 /// A signature passes from admission to a batch, a verdict and a body, and is copied for none of them.
 /// It encodes as a vector does, and a change copies it first if it has other owners.
-///
-/// Each has memory of its own, so none keeps a peer's whole message alive (journal/payment-cost.md).
-#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
-pub struct SharedBytes(
-    /// `None` if it is empty, as for each payment that a body lists: cores would contend for one count.
-    Option<Arc<[u8]>>,
-);
+#[derive(Clone)]
+pub struct SharedBytes(Memory);
+
+/// Each value has a count of its own, and an empty one none, since cores would contend for one count.
+#[derive(Clone)]
+enum Memory {
+    Own(Arc<[u8]>),
+    /// A part of something longer, all of which it keeps alive, or else nothing. A third variant for
+    /// that would lengthen each transfer.
+    Part(Option<Arc<Bytes>>),
+}
+
+impl SharedBytes {
+    /// Decodes the value at the start of `rest`, which lies in `whole`. A long one is not copied, and
+    /// so keeps all of `whole` alive until it is [detached](Self::detach).
+    #[inline]
+    pub fn read_within(whole: &Bytes, rest: &mut &[u8]) -> io::Result<Self> {
+        let len = u32::deserialize(rest)? as usize;
+        let bytes = rest.split_off(..len);
+        let bytes = bytes.ok_or_else(|| as_malformed(io::ErrorKind::UnexpectedEof.into()))?;
+        Ok(match len {
+            ..LEAST_BORROWED_BYTES => bytes.into(),
+            _ => Self(Memory::Part(Some(Arc::new(whole.slice_ref(bytes))))),
+        })
+    }
+
+    /// Has it keep no more memory alive than its own.
+    #[inline]
+    pub fn detach(&mut self) {
+        if let Memory::Part(Some(part)) = &self.0 {
+            *self = part[..].into();
+        }
+    }
+}
+
+impl Default for SharedBytes {
+    #[inline]
+    fn default() -> Self {
+        Self(Memory::Part(None))
+    }
+}
 
 impl Deref for SharedBytes {
     type Target = [u8];
 
     #[inline]
     fn deref(&self) -> &[u8] {
-        self.0.as_deref().unwrap_or_default()
+        match &self.0 {
+            Memory::Part(None) => &[],
+            Memory::Own(bytes) => bytes,
+            Memory::Part(Some(bytes)) => bytes,
+        }
     }
 }
 
 impl DerefMut for SharedBytes {
     fn deref_mut(&mut self) -> &mut [u8] {
-        self.0.as_mut().map(Arc::make_mut).unwrap_or_default()
+        self.detach();
+        match &mut self.0 {
+            Memory::Own(bytes) => Arc::make_mut(bytes),
+            Memory::Part(_) => &mut [],
+        }
+    }
+}
+
+impl PartialEq for SharedBytes {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        std::ptr::eq(&self[..], &other[..]) || self[..] == other[..]
+    }
+}
+
+impl Eq for SharedBytes {}
+
+impl Ord for SharedBytes {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self[..].cmp(other)
+    }
+}
+
+impl PartialOrd for SharedBytes {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Hash for SharedBytes {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self[..].hash(hasher);
+    }
+}
+
+impl fmt::Debug for SharedBytes {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self[..].fmt(f)
     }
 }
 
@@ -41,8 +122,9 @@ impl AsRef<[u8]> for SharedBytes {
 }
 
 impl From<&[u8]> for SharedBytes {
+    #[inline]
     fn from(bytes: &[u8]) -> Self {
-        Self((!bytes.is_empty()).then(|| bytes.into()))
+        Self(if bytes.is_empty() { Memory::Part(None) } else { Memory::Own(bytes.into()) })
     }
 }
 
@@ -72,9 +154,9 @@ impl BorshDeserialize for SharedBytes {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let len = u32::deserialize_reader(reader)?;
         match len as usize {
-            0 => Ok(Self(None)),
+            0 => Ok(Self::default()),
             len @ ..=MAX_RESERVED_BYTES => {
-                let mut bytes = Self(Some(std::iter::repeat_n(0, len).collect()));
+                let mut bytes = Self(Memory::Own(std::iter::repeat_n(0, len).collect()));
                 reader.read_exact(&mut bytes).map_err(as_malformed).map(|()| bytes)
             }
             _ => Vec::deserialize_reader(&mut len.to_le_bytes().chain(reader)).map(Self::from),
@@ -106,8 +188,25 @@ mod tests {
                     SharedBytes::try_from_slice(bytes).map_err(told),
                     Vec::try_from_slice(bytes).map(SharedBytes::from).map_err(told)
                 );
+                let whole = Bytes::copy_from_slice(bytes);
+                assert_eq!(
+                    SharedBytes::read_within(&whole, &mut &whole[..]).map_err(told),
+                    SharedBytes::try_from_slice(bytes).map_err(told)
+                );
             }
         }
+    }
+
+    #[test]
+    fn a_long_value_stays_in_place_until_it_is_detached_or_changed() {
+        let whole = Bytes::from(borsh::to_vec(&vec![7_u8; LEAST_BORROWED_BYTES]).unwrap());
+        let part = SharedBytes::read_within(&whole, &mut &whole[..]).unwrap();
+        assert_eq!(part.as_ptr(), whole[4..].as_ptr());
+        let (mut detached, mut changed) = (part.clone(), part);
+        detached.detach();
+        changed[0] = 8;
+        assert!(whole.is_unique());
+        assert_eq!((&detached[..], changed[0], whole[4]), (&whole[4..], 8, 7));
     }
 
     #[test]

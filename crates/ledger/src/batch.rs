@@ -1,13 +1,14 @@
 //! Batches: what one lane sends for one block.
 
-use std::io;
 use std::ops::Deref;
 use std::time::Duration;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use keyturn_chain::control::Control;
-use keyturn_chain::{Height, Transfer, ValidatorId};
-use keyturn_crypto::{Domain, Hash, ProtocolVersion};
+use keyturn_chain::{Height, Order, Transfer, ValidatorId};
+use keyturn_crypto::{Domain, Hash, ProtocolVersion, SharedBytes, Signatures};
 
 use crate::cost;
 
@@ -22,31 +23,72 @@ impl Bundle {
     /// Whether a node that knows no version after `version` can decode it. Otherwise no block of
     /// that version may name a batch that holds it.
     pub fn is_usable_in(&self, version: ProtocolVersion) -> bool {
-        self.controls.iter().all(|control| control.request.since() <= version)
-            && self.transfers.iter().all(|transfer| transfer.order.since() <= version)
+        self.since() <= version
+    }
+
+    fn since(&self) -> ProtocolVersion {
+        let controls = self.controls.iter().map(|control| control.request.since());
+        let transfers = self.transfers.iter().map(|transfer| transfer.order.since());
+        controls.chain(transfers).max().unwrap_or(ProtocolVersion::FIRST)
     }
 }
 
 /// A bundle with the lane and height that it claims. Its content never makes a block invalid.
-#[derive(Debug, Clone, PartialEq, Eq)]
+///
+/// It keeps its encoding, so it is hashed once, and is sent and stored without being encoded again. No
+/// method of its own looks at a transfer.
+#[derive(Clone)]
 pub struct Batch {
     lane: ValidatorId,
     height: Height,
     bundle: Bundle,
+    encoding: Bytes,
     hash: Hash,
-    bytes: u32,
     cost: Duration,
+    members: usize,
+    since: ProtocolVersion,
 }
 
 impl Batch {
     pub fn new(lane: ValidatorId, height: Height, bundle: Bundle) -> Self {
         let fields = (lane, height, &bundle);
         let bytes = borsh::object_length(&fields).expect("measuring writes nothing");
-        let bytes = bytes.try_into().unwrap_or(u32::MAX);
-        // The hash is of the encoding as a list of bytes, which starts with its length.
-        let hash = Hash::of_long(Domain::new("keyturn/1/batch"), &(bytes, fields));
+        let mut encoding = Vec::with_capacity(bytes);
+        fields.serialize(&mut encoding).expect("a vector takes every write");
+        Self::with(lane, height, bundle, encoding.into())
+    }
+
+    /// Decodes all of `encoding`, and copies neither it nor any long signature. So the batch keeps
+    /// alive all the memory that `encoding` is a part of.
+    pub fn decode(mut encoding: Bytes) -> io::Result<Self> {
+        let batch = Self::decode_first(&mut encoding)?;
+        <()>::try_from_slice(&encoding).map(|()| batch)
+    }
+
+    /// As [`Self::decode`], for the batch at the start of `bytes`, which is left with the rest.
+    pub fn decode_first(bytes: &mut Bytes) -> io::Result<Self> {
+        /// No transfer is shorter, so a false count reserves little more than the bytes could hold.
+        const LEAST_TRANSFER_BYTES: usize = 64;
+        let mut rest = &bytes[..];
+        let (lane, height, controls, count): (_, _, _, u32) =
+            BorshDeserialize::deserialize(&mut rest)?;
+        let mut transfers =
+            Vec::with_capacity((count as usize).min(rest.len() / LEAST_TRANSFER_BYTES));
+        for _ in 0..count {
+            let order = Order::deserialize(&mut rest)?;
+            let signatures = Signatures(SharedBytes::read_within(bytes, &mut rest)?);
+            transfers.push(Transfer { order, signatures });
+        }
+        // Each value has one encoding, so these are the bytes that its lane has hashed.
+        let encoding = bytes.split_to(bytes.len() - rest.len());
+        Ok(Self::with(lane, height, Bundle { controls, transfers }, encoding))
+    }
+
+    fn with(lane: ValidatorId, height: Height, bundle: Bundle, encoding: Bytes) -> Self {
+        let hash = Hash::of(Domain::new("keyturn/1/batch"), &encoding[..]);
         let cost = bundle.transfers.iter().map(cost::of_transfer).sum();
-        Self { lane, height, bundle, hash, bytes, cost }
+        let members = bundle.transfers.iter().map(|it| it.order.member_count()).sum();
+        Self { lane, height, since: bundle.since(), bundle, encoding, hash, cost, members }
     }
 
     pub fn lane(&self) -> ValidatorId {
@@ -62,14 +104,43 @@ impl Batch {
         self.hash
     }
 
+    pub fn encoding(&self) -> &Bytes {
+        &self.encoding
+    }
+
     /// The length of its encoding.
     pub fn bytes(&self) -> u32 {
-        self.bytes
+        self.encoding.len().try_into().unwrap_or(u32::MAX)
     }
 
     /// The [cost](cost::of_transfer) of its transfers.
     pub fn cost(&self) -> Duration {
         self.cost
+    }
+
+    /// How many transfers it has, where a bulk counts as its members.
+    pub fn members(&self) -> usize {
+        self.members
+    }
+
+    /// As [`Bundle::is_usable_in`].
+    pub fn is_usable_in(&self, version: ProtocolVersion) -> bool {
+        self.since <= version
+    }
+}
+
+impl PartialEq for Batch {
+    fn eq(&self, other: &Self) -> bool {
+        self.hash == other.hash
+    }
+}
+
+impl Eq for Batch {}
+
+impl fmt::Debug for Batch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { lane, height, bundle, .. } = self;
+        f.debug_tuple("Batch").field(lane).field(height).field(bundle).finish()
     }
 }
 
@@ -83,10 +154,11 @@ impl Deref for Batch {
 
 impl BorshSerialize for Batch {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.lane, self.height, &self.bundle).serialize(writer)
+        writer.write_all(&self.encoding)
     }
 }
 
+/// It encodes the batch again, which [`Batch::decode`] spares.
 impl BorshDeserialize for Batch {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (lane, height, bundle) = BorshDeserialize::deserialize_reader(reader)?;

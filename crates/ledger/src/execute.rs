@@ -179,6 +179,7 @@ impl State {
         };
         let list = || {
             let mut listing = Listing::new(version, offered(), &outcomes);
+            listing.let_go_of_batches(batches.iter().map(|it| it.batch().bytes() as usize).sum());
             listing.transfers.extend(expiries);
             (trees::levels(&listing.transfers), listing.witness_tree(), listing)
         };

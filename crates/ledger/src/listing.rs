@@ -45,6 +45,15 @@ impl Listing {
         Self { transfers, witnesses, known_leaves }
     }
 
+    /// Long signatures keep their batches alive, which have `bytes` in all. Unless they are most of that,
+    /// they are copied, so that a body never holds much more memory than its length shows.
+    pub fn let_go_of_batches(&mut self, bytes: usize) {
+        let Witnesses::Kept(witnesses) = &mut self.witnesses else { return };
+        if 2 * witnesses.iter().map(|it| it.signatures().0.len()).sum::<usize>() < bytes {
+            witnesses.iter_mut().for_each(|it| it.signatures_mut().0.detach());
+        }
+    }
+
     /// As [`Witnesses::tree`], but it hashes no witness a second time.
     pub fn witness_tree(&self) -> Option<Tree> {
         let Witnesses::Kept(witnesses) = &self.witnesses else { return None };

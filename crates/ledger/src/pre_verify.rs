@@ -106,14 +106,14 @@ impl PreVerified {
 
     /// The places of the members of the transfers at `positions`, which were the last to be taken.
     fn places_to_clear(&mut self, positions: Range<usize>, root: Hash) -> &mut [Option<Cleared>] {
-        let members = |some: &[Transfer]| some.iter().map(|it| it.order.member_count()).sum();
         let cleared = Arc::make_mut(&mut self.cleared);
         if cleared.is_empty() {
-            *cleared = vec![None; members(&self.batch.transfers)];
+            *cleared = vec![None; self.batch.members()];
         }
         self.seen_by = (positions.start == 0 || self.seen_by == Some(root)).then_some(root);
         let first = self.seen_members;
-        self.seen_members += members(&self.batch.transfers[positions]);
+        let members = self.batch.transfers[positions].iter().map(|it| it.order.member_count());
+        self.seen_members += members.sum::<usize>();
         &mut cleared[first..self.seen_members]
     }
 

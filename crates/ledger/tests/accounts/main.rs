@@ -4,6 +4,7 @@ mod account_rules;
 mod assets;
 mod atomic;
 mod bank;
+mod batches;
 mod bulks;
 mod conservation;
 mod conversion;

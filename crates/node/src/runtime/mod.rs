@@ -109,7 +109,8 @@ fn start_and_run(home: &Home) -> Result<()> {
     let (nonce, guarding) = (rand::random(), watch.guarding());
     let settings = Settings { validator, keyring: keyring.clone(), nonce, guarding };
     let guard = Guard::new(&recovered);
-    let mut replica = Replica::new(&genesis, settings, recovered).tuned(tuning).after(watch.waited());
+    let mut replica =
+        Replica::new(&genesis, settings, recovered).tuned(tuning).after(watch.waited());
     if config.archive.is_some() {
         replica.handle(Duration::ZERO, Input::ArchiveUnread);
     }
