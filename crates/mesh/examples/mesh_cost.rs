@@ -59,7 +59,7 @@ fn main() -> anyhow::Result<()> {
         mesh.poll(Duration::MAX, &mut news)?;
         linked.extend(
             news.drain(..)
-                .filter_map(|it| if let News::Linked(peer, _) = it { Some(peer) } else { None }),
+                .filter_map(|it| if let News::Linked(peer, ..) = it { Some(peer) } else { None }),
         );
     }
     println!("{peers} links in {:.0?}, with {:.0?} of CPU", began.elapsed(), lap(&mut cpu));

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keyturn_chain::{Format, Height, ValidatorId, decode};
 use keyturn_crypto::Hash;
-use keyturn_protocol::{Cargo, Consensus, Item, Message, Want};
+use keyturn_protocol::{Cargo, Consensus, Dialect, Item, Message, Want};
 
 use super::board::Condition;
 use super::directory::Announcement;
@@ -110,6 +110,7 @@ pub struct Encoded {
     pub(super) precedence: Precedence,
     /// Whether its answer may be long.
     pub(super) is_request: bool,
+    pub(super) dialect: Dialect,
 }
 
 impl Encoded {
@@ -133,7 +134,7 @@ impl Encoded {
             Message::Request(_)
                 | Message::Consensus(Consensus::Want(Want::Block(..) | Want::Batches(_)))
         );
-        Self { is_request, ..Self::with(message, precedence) }
+        Self { is_request, dialect: message.dialect(), ..Self::with(message, precedence) }
     }
 
     /// Sends `value` in a message's place, whether or not it is one.
@@ -152,7 +153,7 @@ impl Encoded {
     pub(super) fn with(value: &impl BorshSerialize, precedence: Precedence) -> Self {
         let mut bytes = Vec::with_capacity(borsh::object_length(value).expect("it has a length"));
         value.serialize(&mut bytes).expect("a vector takes every write");
-        Self { bytes: bytes.into(), precedence, is_request: false }
+        Self { bytes: bytes.into(), precedence, is_request: false, dialect: Dialect::Four }
     }
 
     pub fn bytes(&self) -> usize {

@@ -60,7 +60,7 @@ pub use identity::Credentials;
 use identity::Prover;
 use keyturn_chain::{Committee, Genesis, ValidatorId};
 use keyturn_crypto::Keyring;
-use keyturn_protocol::{Message, Peer};
+use keyturn_protocol::{Dialect, Message, Peer};
 pub use limits::{Allowance, RECENT_COMMITTEES};
 use limits::{MESSAGE_BYTES_A_TURN, READ_BYTES, WRITE_BYTES};
 use link::{Link, LinkId};
@@ -76,8 +76,9 @@ const WAKER: Token = Token(usize::MAX - 1);
 
 #[derive(Debug)]
 pub enum News {
-    /// The first link to a peer is up, or its round trip has changed.
-    Linked(Peer, Duration),
+    /// The first link to a peer is up, or its round trip or its processes have changed. It has the
+    /// oldest of their dialects.
+    Linked(Peer, Duration, Dialect),
     /// The last link to a peer is gone.
     Unlinked(Peer),
     /// With the length of its encoding.
@@ -163,7 +164,7 @@ impl Mesh {
             poll,
             address,
             listener,
-            tls: Tls::new(tls::dialects()).map_err(io::Error::other)?,
+            tls: Tls::new(tls::dialects(Dialect::NEWEST)).map_err(io::Error::other)?,
             process_key: ProcessKey::generate(),
             genesis,
             prover: credentials.prover(),

@@ -7,7 +7,7 @@ use std::time::Instant;
 use keyturn_api::Absence;
 use keyturn_chain::ValidatorId;
 use keyturn_crypto::Hash;
-use keyturn_protocol::Peer;
+use keyturn_protocol::{Dialect, Peer};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
@@ -67,6 +67,7 @@ pub struct Link {
 pub struct Session {
     /// Its lattice key comes with the peer's hello.
     pub instance: Instance,
+    pub dialect: Dialect,
     pub own_end: End,
     /// The fingerprint of the keys that this node last proved itself with.
     pub own_keys: Option<Hash>,

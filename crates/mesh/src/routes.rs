@@ -54,9 +54,7 @@ impl Mesh {
                 link.allow(Allowance::known(&self.genesis, &self.credentials));
                 link.is_routed = true;
                 self.routes.insert(peer, vec![id]);
-                self.news.extend(
-                    link.session.as_ref().map(|it| News::Linked(peer, it.pulse.round_trip())),
-                );
+                self.tell_linked(peer, id);
             }
             _ => return self.reroute(),
         }
@@ -90,15 +88,16 @@ impl Mesh {
         let routes = self.choose_routes();
         let gone = self.routes.keys().filter(|peer| !routes.contains_key(peer));
         self.news.extend(gone.map(|peer| News::Unlinked(*peer)));
-        for (peer, ids) in &routes {
-            // A new process behind a known name is news too: it has heard nothing yet.
-            let is_new = |id: &&LinkId| self.routes.get(peer).is_none_or(|old| !old.contains(id));
-            let session = ids.iter().find(is_new).and_then(|id| self.links[id].session.as_ref());
-            self.news.extend(session.map(|it| News::Linked(*peer, it.pulse.round_trip())));
-        }
         let routed: HashSet<_> = routes.values().flatten().collect();
         self.links.iter_mut().for_each(|(id, link)| link.is_routed = routed.contains(id));
-        self.routes = routes;
+        let before = std::mem::replace(&mut self.routes, routes);
+        // A process that comes or goes behind a known name is news too.
+        let changed = self.routes.iter().filter(|(peer, ids)| before.get(peer) != Some(ids));
+        let told = changed.map(|(peer, ids)| {
+            let is_new = |id: &&LinkId| before.get(peer).is_none_or(|old| !old.contains(id));
+            (*peer, *ids.iter().find(is_new).unwrap_or(&ids[0]))
+        });
+        Vec::from_iter(told).into_iter().for_each(|(peer, id)| self.tell_linked(peer, id));
         self.linked = self.survey();
         let listed: HashSet<_> = self.dialer.configured_instances().collect();
         let sessions = self.links.values().filter(|link| link.is_routed).flat_map(|it| &it.session);
@@ -106,6 +105,15 @@ impl Mesh {
         let listed = BTreeSet::from_iter(listed.filter_map(|it| it.identity.validator()));
         self.listed_validators = listed.into_iter().collect();
         self.publish_links();
+    }
+
+    /// Tells of `peer`, with the round trip of its link `id`.
+    pub(super) fn tell_linked(&mut self, peer: Peer, id: LinkId) {
+        let session = |id: &LinkId| self.links.get(id)?.session.as_ref();
+        let routed = self.routes.get(&peer).into_iter().flatten().filter_map(session);
+        if let (Some(measured), Some(dialect)) = (session(&id), routed.map(|it| it.dialect).min()) {
+            self.news.push(News::Linked(peer, measured.pulse.round_trip(), dialect));
+        }
     }
 
     /// The linked validators that were found at the operator's `peers`. Any other may have chosen to call.

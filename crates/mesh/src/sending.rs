@@ -37,7 +37,8 @@ impl Mesh {
         let routes = self.routes.range(peers).filter(|(peer, _)| Some(**peer) != but);
         for id in routes.flat_map(|(_, ids)| ids) {
             let link = self.links.get_mut(id).expect("a route names a link");
-            if link.session.as_mut().is_some_and(|session| session.loaders.withholds(message)) {
+            let session = link.session.as_mut().expect("a routed link has said hello");
+            if session.dialect < message.dialect || session.loaders.withholds(message) {
                 continue;
             }
             if message.is_request {

@@ -61,13 +61,14 @@ impl Mesh {
             return Err(Fault::Redundant);
         }
         let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
-        tls::require_dialect(&link.channel.tls)?;
+        let dialect = tls::dialect(&link.channel.tls)?;
         let own_end = End { exporter, side: link.side };
         let round_trip = link.first_write.map(|at| at.elapsed()).unwrap_or_default();
         let is_seated = self.prover.is_some();
         let hello = move |mesh: &mut Self, proof: Option<Proof>| {
             let session = Session {
                 instance: Instance { tls: key, lattice: None },
+                dialect,
                 own_end,
                 // It does not name a new seat's keys, so it proves them again once it is seated.
                 own_keys: proof.as_ref().filter(|_| is_seated).map(|proof| proof.keys),
@@ -142,7 +143,7 @@ impl Mesh {
             Incoming::Signal(Signal::Ping) => link.signal(&Signal::Pong),
             Incoming::Signal(Signal::Pong) => {
                 if session.pulse.ponged() && is_linked {
-                    self.news.push(News::Linked(peer, session.pulse.round_trip()));
+                    self.tell_linked(peer, id);
                 }
             }
             Incoming::Signal(Signal::AskHeight(question)) => {

@@ -1,6 +1,7 @@
 //! The mesh's use of [`keyturn_tls`].
 
 use keyturn_crypto::Hash;
+use keyturn_protocol::Dialect;
 use rustls::{Connection, Error};
 
 use super::fault::Fault;
@@ -8,11 +9,13 @@ use super::identity::Side;
 
 pub use keyturn_tls::Tls;
 
-/// Names the set of messages that both ends of a link understand. TLS negotiates it, by ALPN.
-const DIALECT: &[u8] = b"keyturn/4";
+/// TLS negotiates the dialect by these names (ALPN). The acceptor takes its first that the dialer offers.
+const DIALECTS: [(Dialect, &[u8]); 2] =
+    [(Dialect::Five, b"keyturn/5"), (Dialect::Four, b"keyturn/4")];
 
-pub fn dialects() -> Vec<Vec<u8>> {
-    vec![DIALECT.to_vec()]
+/// The names of `newest` and all before it.
+pub fn dialects(newest: Dialect) -> Vec<Vec<u8>> {
+    DIALECTS.iter().filter(|(it, _)| *it <= newest).map(|(_, name)| name.to_vec()).collect()
 }
 
 pub fn begin(tls: &Tls, side: Side) -> Result<Connection, Error> {
@@ -32,6 +35,7 @@ pub fn session(connection: &Connection) -> Result<(Hash, [u8; 32]), Error> {
     Ok((key, connection.export_keying_material([0; 32], b"EXPORTER-keyturn-link", None)?))
 }
 
-pub fn require_dialect(connection: &Connection) -> Result<(), Fault> {
-    (connection.alpn_protocol() == Some(DIALECT)).then_some(()).ok_or(Fault::NoDialect)
+pub fn dialect(connection: &Connection) -> Result<Dialect, Fault> {
+    let named = DIALECTS.iter().find(|(_, name)| connection.alpn_protocol() == Some(name));
+    named.map(|(dialect, _)| *dialect).ok_or(Fault::NoDialect)
 }

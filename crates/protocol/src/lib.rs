@@ -20,7 +20,7 @@ pub use gated::{Gated, Released, Signing};
 pub use keyturn_ledger::{BatchRef, Block};
 pub use keyturn_mempool::{Draft, OfferName, Peer};
 pub use keyturn_storage::{Log, Record, Recovered};
-pub use message::{Cargo, Consensus, Feed, Message, Outgoing, Proposal, To, Want};
+pub use message::{Cargo, Consensus, Dialect, Feed, Message, Outgoing, Proposal, To, Want};
 pub use ready::Ready;
 pub use replica::*;
 pub use task::{Dating, Done, Offer, Purpose, Task, Tip, Verdict};

@@ -20,6 +20,19 @@ pub enum To {
     Guests,
 }
 
+/// The set of messages that a peer reads. It closes a link on any other.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Dialect {
+    /// That of releases 0.3 and 0.4, which every peer reads.
+    #[default]
+    Four,
+    Five,
+}
+
+impl Dialect {
+    pub const NEWEST: Self = Self::Five;
+}
+
 #[derive(Debug, Clone)]
 pub struct Outgoing {
     pub to: To,
@@ -82,6 +95,33 @@ pub enum Consensus {
 }
 
 impl Consensus {
+    fn dialect(&self) -> Dialect {
+        match self {
+            Self::Vote(_)
+            | Self::Proposal(_)
+            | Self::Batch(_)
+            | Self::Forward(_)
+            | Self::Holding { .. }
+            | Self::Want(
+                Want::Certificates { .. } | Want::Block(..) | Want::Batches(_) | Want::Drafted(_),
+            )
+            | Self::Certificate(_)
+            | Self::Block(_)
+            | Self::Inquiry(_)
+            | Self::Answer(_)
+            | Self::Presence { .. }
+            | Self::Draft(_)
+            | Self::Feed(
+                Feed::Start | Feed::Own | Feed::Votes | Feed::Column { .. } | Feed::Nothing,
+            )
+            | Self::Relayed(_)
+            | Self::Vouch(_)
+            | Self::Clock { .. }
+            | Self::AskClock { .. }
+            | Self::TimedClock { .. } => Dialect::Four,
+        }
+    }
+
     /// Asks for a sign of life. Every build answers a request for the certificates of a height that it
     /// has committed with its presence.
     pub(crate) fn ping() -> Self {
@@ -162,6 +202,15 @@ impl Cargo {
 }
 
 impl Message {
+    /// The oldest dialect that has it. A link of an older one goes without it.
+    pub fn dialect(&self) -> Dialect {
+        match self {
+            Self::Consensus(message) => message.dialect(),
+            Self::Request(request) => request.ask.dialect(),
+            Self::Response(response) => response.reply.dialect(),
+        }
+    }
+
     /// What its sender says that it keeps for good, if it says so.
     pub fn kept_for_good_mut(&mut self) -> Option<&mut keyturn_storage::Stock> {
         let Self::Response(response) = self else { return None };

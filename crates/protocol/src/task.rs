@@ -12,7 +12,7 @@ use keyturn_crypto::Hash;
 use keyturn_governance::{Colleagues, Leaders, Seats, Succession, Summons};
 use keyturn_ledger::{Batch, Bundle};
 
-use crate::{BatchRef, Block, Peer};
+use crate::{BatchRef, Block, Dialect, Peer};
 
 /// From the replica to the executor. A task for a height that is not the open one is ignored.
 #[derive(Debug, Clone)]
@@ -52,6 +52,12 @@ pub enum Task {
     },
     /// The peer claims to have committed this height: fetch from it if that is past the tip.
     PeerAt(Peer, Height),
+    /// A link is up, or has changed. Until this comes, a peer has the oldest dialect.
+    PeerLink {
+        peer: Peer,
+        dialect: Dialect,
+        round_trip: std::time::Duration,
+    },
     PeerGone(Peer),
     /// Fetch no body above this height, since the replica gets the batches of those blocks. `None`
     /// lifts the limit.

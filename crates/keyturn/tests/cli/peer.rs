@@ -37,7 +37,7 @@ impl TestPeer {
         self.mesh.poll(Duration::ZERO, &mut news).unwrap();
         for news in news {
             match news {
-                News::Linked(peer, _) => drop(self.peers.insert(peer)),
+                News::Linked(peer, ..) => drop(self.peers.insert(peer)),
                 News::Unlinked(peer) => drop(self.peers.remove(&peer)),
                 News::Message(peer, message, _) => messages.push((peer, message)),
                 News::Height(_) | News::Arriving(_) => {}

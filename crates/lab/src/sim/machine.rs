@@ -6,7 +6,7 @@ use std::time::Duration;
 use keyturn_chain::{Checkpoint, Committee, Height, Transfer, ValidatorId};
 use keyturn_crypto::{Keyring, ProtocolVersion, Signer};
 use keyturn_protocol::executor::Executor;
-use keyturn_protocol::{Replica, Status};
+use keyturn_protocol::{Dialect, Replica, Status};
 use keyturn_storage::ChainReader;
 
 use super::Group;
@@ -26,6 +26,8 @@ pub struct Machine {
     pub signer: Option<SharedSigner>,
     /// The newest protocol version that the installed binary knows.
     pub binary: ProtocolVersion,
+    /// The newest that its new links speak.
+    pub dialect: Dialect,
     /// The operator's choice of how many bodies to keep.
     pub body_blocks: Option<u64>,
     /// The block that the operator has put in its settings.

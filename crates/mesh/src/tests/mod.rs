@@ -85,6 +85,7 @@ struct TestNode {
     address: SocketAddr,
     is_frozen: bool,
     peers: BTreeSet<Peer>,
+    dialects: BTreeMap<Peer, Dialect>,
     unlinks: usize,
     arrivals: usize,
     heights: Vec<HeightNews>,
@@ -99,12 +100,18 @@ impl TestNode {
         let credentials = credentials(&genesis, id);
         let mesh =
             Mesh::new(listener, &dials, genesis.into(), credentials, Arc::default()).unwrap();
-        let (is_frozen, peers, unlinks, arrivals, heights, heard) = Default::default();
-        Self { mesh, address, is_frozen, peers, unlinks, arrivals, heights, heard }
+        let (is_frozen, peers, dialects, unlinks, arrivals, heights, heard) = Default::default();
+        Self { mesh, address, is_frozen, peers, dialects, unlinks, arrivals, heights, heard }
     }
 
     fn dialing(id: Option<u32>, dials: &[SocketAddr]) -> Self {
         Self::new(genesis("test"), id, listener(), dials)
+    }
+
+    /// As a release whose newest dialect that is.
+    fn speaking(mut self, newest: Dialect) -> Self {
+        self.mesh.tls = Tls::new(tls::dialects(newest)).unwrap();
+        self
     }
 
     fn refused(&self) -> u64 {
@@ -116,7 +123,10 @@ impl TestNode {
         self.mesh.poll(Duration::ZERO, &mut news).unwrap();
         for news in news {
             match news {
-                News::Linked(peer, _) => drop(self.peers.insert(peer)),
+                News::Linked(peer, _, dialect) => {
+                    self.peers.insert(peer);
+                    self.dialects.insert(peer, dialect);
+                }
                 News::Unlinked(peer) => {
                     assert!(self.peers.remove(&peer), "{peer:?} was not linked");
                     self.unlinks += 1;

@@ -17,7 +17,7 @@ fn a_classical_key_exchange_is_refused() {
     let mut nodes = vec![TestNode::dialing(Some(0), &[])];
     let kx_groups = vec![rustls::crypto::aws_lc_rs::kx_group::X25519];
     nodes.push(TestNode::dialing(Some(1), &[nodes[0].address]));
-    nodes[1].mesh.tls = Tls::with_key_exchange(tls::dialects(), kx_groups).unwrap();
+    nodes[1].mesh.tls = Tls::with_key_exchange(tls::dialects(Dialect::NEWEST), kx_groups).unwrap();
     run_until(&mut nodes, |nodes| nodes[0].refused() > 0);
     assert!(nodes[0].peers.is_empty() && nodes[0].unlinks == 0);
 }
@@ -29,6 +29,31 @@ fn a_peer_that_names_no_dialect_is_refused() {
     nodes[1].mesh.tls = Tls::new(Vec::new()).unwrap();
     run_until(&mut nodes, |nodes| nodes[0].refused() > 0);
     assert!(nodes[0].peers.is_empty() && nodes[0].unlinks == 0);
+}
+
+#[test]
+fn a_peer_has_the_oldest_dialect_of_its_processes_and_each_gets_only_what_it_reads() {
+    let mut nodes = vec![TestNode::dialing(Some(0), &[])];
+    let host = [nodes[0].address];
+    nodes.push(TestNode::dialing(Some(1), &host));
+    let has =
+        |node: &TestNode, peer, dialect| node.dialects.get(&validator(peer)) == Some(&dialect);
+    run_until(&mut nodes, |nodes| has(&nodes[0], 1, Dialect::Five));
+    nodes.push(TestNode::dialing(Some(1), &host).speaking(Dialect::Four));
+    run_until(&mut nodes, |nodes| {
+        has(&nodes[0], 1, Dialect::Four) && has(&nodes[2], 0, Dialect::Four)
+    });
+    let new = Encoded { dialect: Dialect::Five, ..Encoded::new(&numbered(5)) };
+    nodes[0].mesh.send(EVERYONE, &new);
+    nodes[0].mesh.send(EVERYONE, &Encoded::new(&numbered(4)));
+    run_until(&mut nodes, |nodes| nodes[1..].iter().all(|node| node.heard.contains(&Some(4))));
+    assert_eq!(
+        (&nodes[1].heard[..], &nodes[2].heard[..]),
+        (&[Some(5), Some(4)][..], &[Some(4)][..])
+    );
+    nodes.pop();
+    run_until(&mut nodes, |nodes| has(&nodes[0], 1, Dialect::Five));
+    assert_eq!(nodes[0].unlinks, 0);
 }
 
 #[test]

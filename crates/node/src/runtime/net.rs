@@ -77,7 +77,9 @@ impl Net {
 
     fn hear(&mut self, now: Duration, news: News) {
         match news {
-            News::Linked(peer, trip) => self.carry(now, Mail::Replica(Input::Linked(peer, trip))),
+            News::Linked(peer, trip, dialect) => {
+                self.carry(now, Mail::Replica(Input::Linked(peer, trip, dialect)))
+            }
             News::Unlinked(peer) => {
                 self.post.forget_requests(peer);
                 self.carry(now, Mail::Replica(Input::Unlinked(peer)));

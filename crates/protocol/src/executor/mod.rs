@@ -223,7 +223,11 @@ impl Executor {
         while self.applied_state.is_loading()
             && !matches!(
                 task,
-                Task::PeerAt(..) | Task::PeerGone(_) | Task::FetchUpTo(_) | Task::FetchFor(_)
+                Task::PeerAt(..)
+                    | Task::PeerLink { .. }
+                    | Task::PeerGone(_)
+                    | Task::FetchUpTo(_)
+                    | Task::FetchFor(_)
             )
         {
             self.applied_state.load_some(&mut self.chain)?;
@@ -254,6 +258,7 @@ impl Executor {
                 votes.map_or(Ok(()), |votes| self.chain.storage.keep_peer_votes(votes))?;
             }
             Task::PeerAt(peer, height) => self.fetcher.peer_at(peer, height),
+            Task::PeerLink { peer, dialect, .. } => self.fetcher.peer_speaks(peer, dialect),
             Task::PeerGone(peer) => self.fetcher.peer_gone(peer),
             Task::FetchUpTo(last) => self.fetcher.last_to_fetch = last,
             Task::FetchFor(purpose) => self.fetcher.purpose = purpose,

@@ -11,7 +11,7 @@ use keyturn_ledger::Bundle;
 
 use super::tuning::FAR_BEHIND_BLOCKS;
 use super::{Attendance, Checked};
-use crate::{Consensus, Done, OfferName, Peer, Signing};
+use crate::{Consensus, Dialect, Done, OfferName, Peer, Signing};
 
 #[derive(Debug, Clone)]
 pub struct Settings {
@@ -26,8 +26,9 @@ pub struct Settings {
 #[derive(Debug)]
 pub enum Input {
     Message(Peer, Consensus),
-    /// A link is up, or a new measure of its round trip is in.
-    Linked(Peer, Duration),
+    /// A link is up, or its round trip or dialect has changed. A peer with several processes has the
+    /// oldest of their dialects.
+    Linked(Peer, Duration, Dialect),
     /// The last link to this peer is closed.
     Unlinked(Peer),
     /// Every link whose queue holds transfers, with their bytes. A shell that has such queues gives

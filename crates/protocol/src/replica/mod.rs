@@ -80,7 +80,7 @@ use crate::effects::{EVERYONE, Effects, to};
 use crate::executor::Now;
 use crate::gated::Waiting;
 use crate::wiring::Waited;
-use crate::{Consensus, Done, Feed, Peer, Ready, Record, Recovered, Signing, Task, To};
+use crate::{Consensus, Dialect, Done, Feed, Peer, Ready, Record, Recovered, Signing, Task, To};
 
 /// What outlasts a height and is shared by the replica's parts.
 struct Context {
@@ -315,7 +315,7 @@ impl Replica {
         self.cx.fx.now = now;
         match input {
             Input::Message(from, message) => self.receive(from, message),
-            Input::Linked(peer, round_trip) => self.on_linked(peer, round_trip),
+            Input::Linked(peer, round_trip, dialect) => self.on_linked(peer, round_trip, dialect),
             Input::Unlinked(peer) => {
                 self.cx.peers.unlink(peer);
                 if let Peer::Validator(id) = peer {
@@ -607,8 +607,9 @@ impl Replica {
         self.repeat_votes();
     }
 
-    fn on_linked(&mut self, peer: Peer, round_trip: Duration) {
-        if !self.cx.peers.link(peer, round_trip, self.cx.fx.now) {
+    fn on_linked(&mut self, peer: Peer, round_trip: Duration, dialect: Dialect) {
+        self.cx.fx.task(Task::PeerLink { peer, dialect, round_trip });
+        if !self.cx.peers.link(peer, round_trip, dialect, self.cx.fx.now) {
             return;
         }
         self.announce(To::One(peer));

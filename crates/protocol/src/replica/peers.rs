@@ -7,11 +7,12 @@ use keyturn_chain::{Height, ValidatorId};
 
 use super::tuning::{ANSWER_GAP, MAX_CHECKS, MAX_ROUND_TRIP, NEAR_BLOCKS, PROCESSES_ANSWERED};
 use crate::effects::Effects;
-use crate::{Peer, Task};
+use crate::{Dialect, Peer, Task};
 
 #[derive(Debug, Default)]
 pub struct Link {
     pub round_trip: Duration,
+    pub dialect: Dialect,
     pub since: Duration,
     /// False once it has said that it does not vote, until it says or shows otherwise.
     pub voting: bool,
@@ -55,10 +56,17 @@ impl super::Replica {
 
 impl Peers {
     /// Returns whether the link is new.
-    pub fn link(&mut self, peer: Peer, round_trip: Duration, now: Duration) -> bool {
+    pub fn link(
+        &mut self,
+        peer: Peer,
+        round_trip: Duration,
+        dialect: Dialect,
+        now: Duration,
+    ) -> bool {
         let is_new = !self.links.contains_key(&peer);
         let fresh = || Link { since: now, voting: true, ..Link::default() };
-        self.links.entry(peer).or_insert_with(fresh).round_trip = round_trip.min(MAX_ROUND_TRIP);
+        let link = self.links.entry(peer).or_insert_with(fresh);
+        (link.round_trip, link.dialect) = (round_trip.min(MAX_ROUND_TRIP), dialect);
         is_new
     }
 

@@ -11,6 +11,8 @@ use keyturn_crypto::Hash;
 
 use keyturn_storage::{Extent, LogSegment, Stock};
 
+use crate::Dialect;
+
 /// A reply takes no further epoch, handover or body once it is this long.
 pub const REPLY_BYTES: usize = 1 << 20;
 /// A longer body is sent in pieces of this length.
@@ -103,6 +105,46 @@ pub enum Reply {
     /// What the sender keeps for good, and has just read back.
     Promise(Stock),
     LogSegment(LogSegment),
+}
+
+impl Ask {
+    pub(crate) fn dialect(&self) -> Dialect {
+        match self {
+            Self::Holdings
+            | Self::Next { .. }
+            | Self::Handovers { .. }
+            | Self::Runs { .. }
+            | Self::Bodies { .. }
+            | Self::Part { .. }
+            | Self::Certificate { .. }
+            | Self::NextCommittee { .. }
+            | Self::EpochStart { .. }
+            | Self::Stock
+            | Self::AnyBodies { .. }
+            | Self::Promise { .. }
+            | Self::LogSegment { .. }
+            | Self::LeanBodies { .. } => Dialect::Four,
+        }
+    }
+}
+
+impl Reply {
+    pub(crate) fn dialect(&self) -> Dialect {
+        match self {
+            Self::Nothing
+            | Self::Next { .. }
+            | Self::Handovers { .. }
+            | Self::Runs(_)
+            | Self::Bodies(_)
+            | Self::Part(_)
+            | Self::Certificate(_)
+            | Self::NextCommittee(_)
+            | Self::EpochStart(_)
+            | Self::Stock { .. }
+            | Self::Promise(_)
+            | Self::LogSegment(_) => Dialect::Four,
+        }
+    }
 }
 
 /// An empty item takes twenty times the memory that it takes on the wire, so the count is checked first.

@@ -10,7 +10,7 @@ use keyturn_ledger::Bundle;
 use keyturn_mempool::{GUEST_BYTES_A_SECOND, MESSAGE_COST_BYTES};
 use keyturn_protocol::executor::Now;
 use keyturn_protocol::{
-    Consensus, Done, Guarding, Input, Message, Recovered, Replica, Settings, Tip,
+    Consensus, Dialect, Done, Guarding, Input, Message, Recovered, Replica, Settings, Tip,
 };
 
 use crate::network::Network;
@@ -32,7 +32,7 @@ impl Follower {
         let settings = Settings { validator: None, keyring, nonce: [0; 16], guarding };
         let replica = Replica::new(&network.genesis, settings, Recovered::default());
         let mut follower = Self { network, replica, now: MILLISECOND, passed: Vec::new() };
-        follower.replica.handle(follower.now, Input::Linked(peer(0), MILLISECOND));
+        follower.replica.handle(follower.now, Input::Linked(peer(0), MILLISECOND, Dialect::NEWEST));
         follower.advance();
         follower
     }
@@ -150,7 +150,9 @@ fn a_follower_on_a_thin_uplink_passes_only_what_lets_it_keep_up() {
 #[test]
 fn a_follower_that_is_behind_by_distance_alone_passes_all_its_load() {
     let mut follower = Follower::new();
-    follower.replica.handle(follower.now, Input::Linked(peer(0), 600 * MILLISECOND));
+    follower
+        .replica
+        .handle(follower.now, Input::Linked(peer(0), 600 * MILLISECOND, Dialect::NEWEST));
     let mut asked = VecDeque::new();
     for step in 0..20_000 {
         follower.now += MILLISECOND;

@@ -104,7 +104,7 @@ impl Simulation {
         }
     }
 
-    /// Leaves a peer's clock for the replica's next turn, since to wake it would take a draw.
+    /// Leaves mail that asks for no action for its thread's next turn, since to wake it would take a draw.
     pub(super) fn post_quietly(&mut self, machine: usize, mail: Mail) {
         if let Some(process) = &mut self.machines[machine].process {
             process.queues.push(mail);

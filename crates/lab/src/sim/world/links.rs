@@ -6,7 +6,7 @@ use std::time::Duration;
 use keyturn_chain::{decode, encode};
 use keyturn_crypto::Keys;
 use keyturn_protocol::wiring::{self, LinkNotice};
-use keyturn_protocol::{Consensus, Input, Message, Outgoing, Peer, To};
+use keyturn_protocol::{Consensus, Dialect, Input, Message, Outgoing, Peer, To};
 
 use super::dates::is_clock;
 use super::{Event, Simulation, trace};
@@ -31,6 +31,7 @@ struct End {
     far_life: u64,
     /// Who the far end is, to this one.
     peer: Peer,
+    dialect: Dialect,
     opened_at: Duration,
     heard_at: Duration,
     proved_at: Option<Duration>,
@@ -116,6 +117,7 @@ impl Simulation {
             link,
             far_life: self.process(far).expect("links open between processes").life,
             peer: self.peer(far, link, is_proved),
+            dialect: self.machines[near].dialect.min(self.machines[far].dialect),
             opened_at: self.now,
             heard_at: self.now,
             proved_at: is_proved.then_some(self.now),
@@ -155,14 +157,24 @@ impl Simulation {
             self.close_end(near, far);
         }
         self.mesh.ends.insert((near, far), end);
-        self.tell_replica(near, Input::Linked(end.peer, self.setup.latency * 3 / 2));
+        self.tell_of_links(near, end.peer);
+    }
+
+    /// Tells the replica of `near` what its links to `peer` have become.
+    fn tell_of_links(&mut self, near: usize, peer: Peer) {
+        let ends = self.mesh.ends_at(near).filter(|(_, end)| end.peer == peer);
+        let input = match ends.map(|(_, end)| end.dialect).min() {
+            Some(dialect) => Input::Linked(peer, self.setup.latency * 3 / 2, dialect),
+            None => Input::Unlinked(peer),
+        };
+        self.tell_replica(near, input);
     }
 
     fn close_end(&mut self, near: usize, far: usize) {
-        let Some(End { peer, .. }) = self.mesh.ends.remove(&(near, far)) else { return };
+        let Some(End { peer, dialect, .. }) = self.mesh.ends.remove(&(near, far)) else { return };
         trace!(self, Votes, "m{near} loses its link to m{far}");
-        if self.mesh.ends_at(near).all(|(_, end)| end.peer != peer) {
-            self.tell_replica(near, Input::Unlinked(peer));
+        if self.mesh.ends_at(near).all(|(_, end)| end.peer != peer || end.dialect > dialect) {
+            self.tell_of_links(near, peer);
         }
     }
 
@@ -234,7 +246,10 @@ impl Simulation {
     /// Puts `message` on the links from `from` to `receivers`.
     pub fn transmit(&mut self, from: usize, receivers: impl Into<Group>, message: &Message) {
         for to in receivers.into() {
-            let Some(&End { link, .. }) = self.mesh.ends.get(&(from, to)) else { continue };
+            let end = self.mesh.ends.get(&(from, to));
+            let Some(&End { link, .. }) = end.filter(|end| end.dialect >= message.dialect()) else {
+                continue;
+            };
             let rng = if is_clock(message) { &mut self.dates.rng } else { &mut self.rng };
             let fate = self.rules.fate((from, to), message, rng);
             if fate[0].is_none() {

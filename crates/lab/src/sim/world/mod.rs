@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use keyturn_chain::{Committee, Genesis, Height, SeatId, ValidatorId};
 use keyturn_crypto::{Keyring, ProtocolVersion};
-use keyturn_protocol::{Message, Standing};
+use keyturn_protocol::{Dialect, Message, Standing};
 use keyturn_storage::Pool;
 
 pub(super) use self::controls::SNAPSHOT_WORK;
@@ -181,6 +181,7 @@ impl Simulation {
             operator: Operator::new(keyring.clone()),
             keyring,
             binary: ProtocolVersion::newest(),
+            dialect: Dialect::NEWEST,
             body_blocks: None,
             checkpoint: None,
             disk: self.empty_disk(),

@@ -17,8 +17,8 @@ use keyturn_chain::Height;
 use keyturn_storage::Stock;
 
 use super::keepers::Word;
-use crate::Peer;
 use crate::sync::{Ask, Holdings, MAX_ITEMS, Request};
+use crate::{Dialect, Peer};
 
 /// The most pending bulk requests to one peer.
 const PEER_WINDOW: usize = 4;
@@ -56,6 +56,7 @@ pub(super) enum Worth {
 #[derive(Debug, Default)]
 pub(super) struct Source {
     pub claim: Height,
+    pub dialect: Dialect,
     holdings: Option<(Holdings, Duration)>,
     /// Its last answer to [`Ask::Stock`], which earlier releases never give.
     pub stock: Option<Stock>,
@@ -98,6 +99,8 @@ pub(super) struct Peers {
     salt: u64,
     sent: u64,
     sources: BTreeMap<Peer, Source>,
+    /// Of every linked peer, which becomes a source only with its first claim.
+    dialects: BTreeMap<Peer, Dialect>,
     banned: BTreeMap<Peer, Duration>,
     flights: BTreeMap<u64, Flight>,
     delays: HashMap<Discriminant<Ask>, Delay>,
@@ -122,6 +125,7 @@ impl Source {
     /// Whether it may hold what `ask` is for, given that `height` is needed for that.
     pub fn suits(&self, ask: &Ask, height: Height) -> bool {
         match (ask, &self.stock) {
+            _ if ask.dialect() > self.dialect => return false,
             (Ask::AnyBodies { first, .. }, stock) => {
                 return stock.as_ref().is_some_and(|it| it.bodies.contains(&first.0));
             }
@@ -162,14 +166,21 @@ impl Peers {
         // A new link may lead to the true validator, after a forger of its old keys has lied under its name.
         let source = self.sources.entry(peer).or_insert_with(|| {
             let doubted_until = self.banned.remove(&peer).unwrap_or_default();
-            Source { doubted_until, ..Source::default() }
+            let dialect = self.dialects.get(&peer).copied().unwrap_or_default();
+            Source { doubted_until, dialect, ..Source::default() }
         });
         // A peer that is catching up holds more headers than it has executed.
         let headers = source.holdings.as_ref().map(|(holdings, _)| holdings.extent.headers);
         source.claim = height.max(headers.unwrap_or_default());
     }
 
+    pub fn note_dialect(&mut self, peer: Peer, dialect: Dialect) {
+        self.dialects.insert(peer, dialect);
+        self.sources.entry(peer).and_modify(|source| source.dialect = dialect);
+    }
+
     pub fn remove(&mut self, peer: Peer) {
+        self.dialects.remove(&peer);
         self.sources.remove(&peer);
         self.flights.retain(|_, flight| flight.peer != peer);
     }

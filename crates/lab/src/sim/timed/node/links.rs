@@ -7,7 +7,7 @@ use std::time::Duration;
 use keyturn_chain::ValidatorId;
 use keyturn_crypto::Keys;
 use keyturn_protocol::wiring::{self, LinkNotice, Mail};
-use keyturn_protocol::{Input, Message, Outgoing, Peer, To, executor};
+use keyturn_protocol::{Dialect, Input, Message, Outgoing, Peer, To, executor};
 
 use super::{Effect, Node};
 use crate::sim::describe::describe;
@@ -101,7 +101,7 @@ impl Node<'_> {
         let is_proved = member.is_some_and(|member| Some(&member.keys) == link.proof.as_ref());
         if is_proved && link.peer != Peer::Validator(id) {
             let guest = std::mem::replace(&mut link.peer, Peer::Validator(id));
-            let linked = Input::Linked(link.peer, link.round_trip);
+            let linked = Input::Linked(link.peer, link.round_trip, Dialect::NEWEST);
             self.tell_replica(Input::Unlinked(guest));
             self.tell_replica(linked);
         }
@@ -114,7 +114,7 @@ impl Node<'_> {
         self.live().links[far] = Link::Open(link);
         self.identify(far);
         if matches!(&self.live().links[far], Link::Open(link) if link.peer == peer) {
-            self.tell_replica(Input::Linked(peer, round_trip));
+            self.tell_replica(Input::Linked(peer, round_trip, Dialect::NEWEST));
         }
     }
 
@@ -151,7 +151,7 @@ impl Node<'_> {
                 Link::Open(link) if link.round_trip != round_trip => {
                     link.round_trip = round_trip;
                     let peer = link.peer;
-                    self.tell_replica(Input::Linked(peer, round_trip));
+                    self.tell_replica(Input::Linked(peer, round_trip, Dialect::NEWEST));
                 }
                 _ => {}
             }

@@ -91,6 +91,10 @@ impl Fetcher {
         self.peers.claim(peer, height);
     }
 
+    pub fn peer_speaks(&mut self, peer: Peer, dialect: crate::Dialect) {
+        self.peers.note_dialect(peer, dialect);
+    }
+
     pub fn peer_gone(&mut self, peer: Peer) {
         self.peers.remove(peer);
     }
