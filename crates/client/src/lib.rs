@@ -23,6 +23,7 @@ mod http;
 mod light;
 mod log;
 mod lookup;
+mod member;
 mod past;
 mod pay;
 mod payer;

@@ -51,6 +51,10 @@ pub enum PemError {
     NoSeed,
     #[error("it is damaged: its seed does not give the {0} that is stored beside it")]
     Inconsistent(&'static str),
+    #[error("it is damaged, or is another kind of file; restore it from a backup")]
+    Damaged,
+    #[error("it holds something that this build does not know")]
+    UnknownContent,
 }
 
 impl SecretKey {
@@ -129,6 +133,52 @@ impl SecretKey {
             None => (info.try_into()?, PrivateKeyInfoRef::PEM_LABEL),
         };
         Ok(document.to_pem(label, LineEnding::LF)?)
+    }
+}
+
+/// The file of a secret that is no signing key: a line with its `fingerprint`, and a PEM block. That
+/// holds `content` and its hash, and is encrypted as a key is.
+pub(crate) fn wrap(
+    label: &'static str,
+    fingerprint: Hash,
+    content: &[u8],
+    passphrase: Option<&str>,
+) -> Zeroizing<String> {
+    let encode = || -> pkcs8::Result<Zeroizing<String>> {
+        let sum = Hash::raw(content);
+        let parts = vec![OctetStringRef::new(content)?, OctetStringRef::new(&sum.0)?];
+        let mut document = SecretDocument::encode_msg(&parts)?;
+        if let Some(passphrase) = passphrase {
+            let encryption = new_encryption()?;
+            let sealed = encryption.encrypt(passphrase, document.as_bytes())?;
+            document = SecretDocument::encode_msg(&EncryptedPrivateKeyInfoRef {
+                encryption_algorithm: encryption.into(),
+                encrypted_data: OctetStringRef::new(&sealed)?,
+            })?;
+        }
+        Ok(document.to_pem(label, LineEnding::LF)?)
+    };
+    let block = encode().expect("bytes encode, and the system has a random source");
+    Zeroizing::new(format!("{FINGERPRINT_LABEL}{fingerprint}\n{}", *block))
+}
+
+/// The content of a file from [`wrap`].
+pub(crate) fn unwrap(
+    label: &str,
+    file: &[u8],
+    passphrase: Option<&str>,
+) -> Result<Zeroizing<Vec<u8>>, PemError> {
+    let block = str::from_utf8(file).ok().and_then(|it| Some(it[it.find("-----")?..].trim_end()));
+    let read = block.and_then(|it| SecretDocument::from_pem(it).ok()).filter(|it| it.0 == label);
+    let mut document = read.ok_or(PemError::Damaged)?.1;
+    if is_encrypted(&document) {
+        document = decrypt(&document, passphrase)?;
+    }
+    match document.decode_msg::<Vec<&OctetStringRef>>().as_deref() {
+        Ok([content, sum]) if Hash::raw(content.as_bytes()).0 == sum.as_bytes() => {
+            Ok(Zeroizing::new(content.as_bytes().to_vec()))
+        }
+        _ => Err(PemError::Damaged),
     }
 }
 

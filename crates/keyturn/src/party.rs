@@ -7,7 +7,7 @@ use std::str::FromStr;
 
 use keyturn_chain::{AccountId, Height};
 use keyturn_client::{AccountFile, Client, Light, NextPayment, Payer, Search, Teller, Wallet};
-use keyturn_crypto::{Keyring, Signer};
+use keyturn_crypto::{Keyring, MemberSecret, Signer};
 use keyturn_files::files::directory_of;
 use keyturn_payments::Error;
 
@@ -99,6 +99,12 @@ impl Party {
             _ => Teller::of_payer(client, self.payer(roots, client.light()).await?).await,
         };
         Ok(teller.map_err(Error::of_sender)?)
+    }
+
+    /// `None` unless it is a test account, which needs no file for its secret.
+    pub fn test_secret(&self, roots: &Roots) -> Result<Option<MemberSecret>> {
+        let Self::Test(index) = self else { return Ok(None) };
+        Ok(Some(roots.test_accounts()?.member_secret(*index)))
     }
 
     /// A search of what it has sent.

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use keyturn_chain::{AccountId, Format};
-use keyturn_crypto::{Domain, Hash, Scheme, SecretKey, Signer, Suite};
+use keyturn_crypto::{Domain, Hash, MemberSecret, Scheme, SecretKey, Signer, Suite};
 use serde::{Deserialize, Serialize};
 
 use crate::failure::Result;
@@ -46,6 +46,12 @@ impl TestAccounts {
 
     pub fn id(&self, index: u64) -> AccountId {
         AccountId::of(&self.signer(index).keys())
+    }
+
+    pub fn member_secret(&self, index: u64) -> MemberSecret {
+        MemberSecret::from_seed(
+            &Hash::of(Domain::new("keyturn/1/test-secret"), &(self.seed, index)).0,
+        )
     }
 
     /// Keys of any suite. Only the classical ones have an account in genesis.

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use keyturn_chain::control::view::KeyState;
+use keyturn_client::Wallet;
 use keyturn_crypto::{Hash, Scheme, SecretKey};
 use keyturn_files::{KeyDir, Purpose, has_other_name, passphrase_from_environment, read_private};
 use keyturn_node::Home;
@@ -260,6 +261,9 @@ fn encrypt(dir: &Path) -> Result<Report> {
                 progress(format_args!("warning: {name} had a hard link, which stays in the clear"));
             }
         }
+    }
+    if Purpose::Wallet.is_of(dir) && Wallet::open(dir)?.encrypt_member_secret()? {
+        progress("the bank's secret is now under the passphrase too");
     }
     let (now, all) = (encrypted.len(), files.len());
     let text = format!("All {all} key files are under the passphrase; {now} were not before");

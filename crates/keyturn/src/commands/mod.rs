@@ -16,6 +16,7 @@ mod light;
 mod load;
 mod localnet;
 mod logs;
+mod member;
 mod node;
 mod pay;
 mod payment;
@@ -65,6 +66,9 @@ pub enum Command {
     Payment(payment::Command),
     /// Serve one account to a bank's own systems, which pay and read through it in plain HTTP
     Gateway(gateway::Args),
+    /// Set a bank up to send ISO 20022 messages
+    #[command(subcommand)]
+    Member(member::Command),
     /// Make, open and rekey accounts, and prove balances and statements
     #[command(subcommand)]
     Account(account::Command),
@@ -127,6 +131,7 @@ impl Command {
             Self::Pay(args) => args.run(),
             Self::Payment(command) => command.run(),
             Self::Gateway(args) => args.run(),
+            Self::Member(command) => command.run(),
             Self::Account(command) => command.run(),
             Self::Hold(command) => command.run(),
             Self::Terms(command) => command.run(),

@@ -21,12 +21,13 @@ mod killed;
 mod lasting;
 mod many_receivers;
 #[cfg(feature = "protocol-2")]
+mod member;
+#[cfg(feature = "protocol-2")]
 mod old_records;
 #[cfg(feature = "protocol-2")]
 mod open_drafts;
 mod outputs;
 mod pipes;
-#[cfg(feature = "protocol-2")]
 mod redated;
 mod resaved;
 #[cfg(feature = "protocol-2")]
