@@ -40,6 +40,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A checkpoint hid a rollback](checkpoint-hid-a-rollback.md)
 - [A checkpoint hid a part of an archive from its reader](checkpoint-hid-part-of-an-archive.md)
 - [A node wrote a checkpoint of a block that no disk held yet](checkpoint-of-an-unsynced-block.md)
+- [A clearing system's name was read as a country, and another bank was paid](clearing-system-was-read-as-a-country.md)
 - [Two right clocks did not count, so one wrong clock dated payments](clocks-went-untold.md)
 - [`pay` repeated a row that release 0.1 paid from a column during the run](columns-searched-once-a-run.md)
 - [Operators' commands went by an old schedule](commands-go-by-an-old-schedule.md)

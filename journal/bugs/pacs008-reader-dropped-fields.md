@@ -22,4 +22,4 @@ The directory has a new column for a member id's clearing system. For rows witho
 
 **Also fixed.** `24:00:00` and ten decimals of a second were called future times. A total in another currency gave `AM03` to transactions in the right one. UTF-16 needed a byte order mark. The manual promised version 1, which has another structure and was never read.
 
-**Tests.** All of `fields.rs` in `keyturn-iso20022`, `a_member_id_counts_only_in_its_own_clearing_system`, and `a_refused_message_sends_nothing_and_one_that_was_paid_keeps_its_statuses`.
+**Tests.** All of `fields.rs` in `keyturn-iso20022`, `a_member_id_is_paid_or_rejected_only_where_its_clearing_system_is_known`, and `a_refused_message_sends_nothing_and_one_that_was_paid_keeps_its_statuses`.

@@ -7,13 +7,31 @@ use keyturn_chain::AccountId;
 
 use crate::report::{Code, Fault};
 use crate::scan::Fields;
-use crate::{Currency, Error, Result};
+use crate::{Error, Result};
+
+/// How many digits a member id has, in the clearing systems whose ids can begin with a zero.
+#[rustfmt::skip]
+const DIGITS: [(&str, usize); 14] = [
+    ("ATBLZ", 5), ("AUBSB", 6), ("CACPA", 9), ("CHSIC", 6), ("GBDSC", 6), ("GRBIC", 7), ("HKNCC", 3),
+    ("JPZGN", 7), ("NZNCC", 6), ("PTNCC", 8), ("RUCBC", 9), ("USABA", 9), ("USPID", 4), ("ZANCC", 6),
+];
 
 #[derive(Debug, Clone, Default)]
 pub struct Directory {
     /// Each id's account in each clearing system. A BIC has no system, and a member id may lack one.
     accounts: HashMap<String, HashMap<Option<String>, AccountId>>,
     agents: HashMap<AccountId, BTreeSet<Listed>>,
+    /// The listed ids, by what is left of them without their leading zeros.
+    unpadded: HashMap<String, BTreeSet<String>>,
+}
+
+/// Why an agent has no account.
+#[derive(Debug, Clone)]
+enum Miss {
+    /// The directory shows that it cannot be paid.
+    Unknown(String),
+    /// A row may or may not mean it. To pay it would be a guess, and so would be to reject it.
+    Unclear(String),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,10 +47,16 @@ impl Directory {
         if !(1..=35).contains(&id.len()) || !id.bytes().all(|it| it.is_ascii_graphic()) {
             return Err(Error::new("an agent has 1 to 35 ASCII letters, digits or signs"));
         }
+        let system = system.map(str::to_ascii_uppercase);
+        if let Some(sign) = spoiling(&id, system.as_deref()) {
+            let remedy = "A spreadsheet may have rewritten it, so keep the column as text";
+            return Err(Error::new(format_args!("the member id {id} {sign}. {remedy}")));
+        }
         let systems = self.accounts.entry(id.clone()).or_default();
-        if *systems.entry(system.map(str::to_ascii_uppercase)).or_insert(account) != account {
+        if *systems.entry(system.clone()).or_insert(account) != account {
             return Err(Error::new(format_args!("{id} has another account already")));
         }
+        self.unpadded.entry(unpadded(&id).to_owned()).or_default().insert(id.clone());
         self.agents.entry(account).or_default().insert(match system {
             None if is_bic(&id) => Listed::Bic(id),
             _ => Listed::Member(agent.to_ascii_uppercase()),
@@ -44,55 +68,80 @@ impl Directory {
         self.accounts.is_empty()
     }
 
-    pub(crate) fn account(&self, agent: &Agent, currency: &Currency) -> Result<AccountId, Fault> {
+    /// An agent in [`doubt`](Self::doubt) has none.
+    pub(crate) fn account(&self, agent: &Agent) -> Result<AccountId, Fault> {
+        self.find(agent).map_err(|(Miss::Unknown(cause) | Miss::Unclear(cause))| {
+            Code::UnknownAgent.because(cause)
+        })
+    }
+
+    /// Why a transaction for `agent` may be neither paid nor rejected.
+    pub(crate) fn doubt(&self, agent: &Agent) -> Option<String> {
+        match self.find(agent) {
+            Err(Miss::Unclear(cause)) => Some(cause),
+            _ => None,
+        }
+    }
+
+    fn find(&self, agent: &Agent) -> Result<AccountId, Miss> {
         let of_bics = agent.bics.iter().filter_map(|it| self.accounts.get(it));
-        let of_member = self.account_of_member(agent, currency);
+        let of_member = self.account_of_member(agent);
         let accounts = of_bics.flat_map(HashMap::values).chain(of_member.iter().flatten()).dedup();
         let cause = match (accounts.at_most_one(), &of_member, agent.ids().join(" and ")) {
             (Ok(Some(account)), ..) => return Ok(*account),
             (.., ids) if ids.is_empty() => {
                 "the agent to be paid has no BIC and no member id".to_owned()
             }
-            (Ok(None), Err(doubt), _) => doubt.clone(),
+            (Ok(None), Err(miss), _) => return Err(miss.clone()),
             (Ok(None), _, ids) => format!("the directory lacks {ids}"),
             (Err(_), _, ids) => format!("{ids} have different accounts"),
         };
-        Err(Code::UnknownAgent.because(cause))
+        Err(Miss::Unknown(cause))
     }
 
     /// Two clearing systems can give one id to two banks. It fails if the listed one may be the other.
-    fn account_of_member(
-        &self,
-        agent: &Agent,
-        currency: &Currency,
-    ) -> Result<Option<AccountId>, String> {
-        let listed = agent.member.as_ref().and_then(|id| self.accounts.get_key_value(id));
-        let Some((id, systems)) = listed else { return Ok(None) };
-        let lacks = |system| format!("the directory lacks {id} with the clearing_system {system}");
+    fn account_of_member(&self, agent: &Agent) -> Result<Option<AccountId>, Miss> {
+        let Some(id) = &agent.member else { return Ok(None) };
+        let Some(systems) = self.accounts.get(id) else { return self.require_no_twin(id, agent) };
         let account = match &agent.system {
             Some(_) if systems.contains_key(&agent.system) => {
                 return Ok(Some(systems[&agent.system]));
             }
-            Some(system) => systems.get(&None).ok_or_else(|| lacks(system))?,
-            None => (systems.get(&None).or(systems.values().all_equal_value().ok()))
-                .ok_or_else(|| format!("{id} needs a ClrSysId, since several systems have it"))?,
+            Some(system) => systems.get(&None).ok_or_else(|| {
+                Miss::Unknown(format!("the directory lacks {id} with the clearing_system {system}"))
+            })?,
+            None => (systems.get(&None).or(systems.values().all_equal_value().ok())).ok_or_else(
+                || Miss::Unknown(format!("{id} needs a ClrSysId, since several systems have it")),
+            )?,
         };
+        // The message or the row names no system, so only a BIC can show whether they mean one bank.
         let bics = Vec::from_iter(self.agents[account].iter().filter_map(|it| match it {
             Listed::Bic(bic) => Some(bic),
             Listed::Member(_) => None,
         }));
-        if let Some(system) = &agent.system {
-            // The code of a clearing system begins with its country.
-            let country = system.get(..2).unwrap_or_default();
-            let is_at_home = bics.iter().any(|bic| bic[COUNTRY] == *country)
-                || (bics.is_empty() && currency.is_used_in(country));
-            is_at_home.then_some(()).ok_or_else(|| lacks(system))?;
-        }
-        match agent.bics.first().zip(bics.first()) {
-            Some((own, listed)) if bics.iter().all(|it| agent.is_other_than(it)) => {
-                Err(format!("the directory lacks {own}, and gives {id} the account of {listed}"))
+        match (agent.bics.first().zip(bics.first()), &agent.system) {
+            (Some((own, listed)), _) if bics.iter().all(|it| agent.is_other_than(it)) => {
+                let cause = format!("lacks {own}, and gives {id} the account of {listed}");
+                Err(Miss::Unclear(format!("the directory {cause}")))
             }
+            (None, Some(system)) => Err(Miss::Unclear(format!(
+                "the directory gives {id} no clearing_system, so it may or may not be that of {system}"
+            ))),
             _ => Ok(Some(*account)),
+        }
+    }
+
+    /// Fails if a row may have been `id`, which is not listed, but for its leading zeros.
+    fn require_no_twin(&self, id: &str, agent: &Agent) -> Result<Option<AccountId>, Miss> {
+        let shares_system = |twin: &&String| {
+            let mut systems = self.accounts[*twin].keys();
+            systems.any(|it| it.is_none() || agent.system.is_none() || *it == agent.system)
+        };
+        match self.unpadded.get(unpadded(id)).into_iter().flatten().find(shares_system) {
+            Some(twin) => Err(Miss::Unclear(format!(
+                "the directory lacks {id}, but has {twin}, which differs only in its leading zeros"
+            ))),
+            None => Ok(None),
         }
     }
 
@@ -105,6 +154,23 @@ impl Directory {
     pub(crate) fn only_agent(&self, account: &AccountId) -> Option<&Listed> {
         self.agents.get(account)?.iter().exactly_one().ok()
     }
+}
+
+fn unpadded(id: &str) -> &str {
+    id.trim_start_matches('0')
+}
+
+/// What shows that `id` has been read as a number or a date, and written back as one.
+fn spoiling(id: &str, system: Option<&str>) -> Option<String> {
+    let is_numeric =
+        |text: &str| text.bytes().all(|it| it.is_ascii_digit() || b".,'/:".contains(&it));
+    let has_exponent = id.split_once("E+").is_some_and(|it| is_numeric(it.0) && is_numeric(it.1));
+    let is_digits = id.bytes().all(|it| it.is_ascii_digit());
+    if has_exponent || (is_numeric(id) && !is_digits) || id.starts_with(['\'', '=', '#']) {
+        return Some("is written as a number, a date or a formula".to_owned());
+    }
+    let (system, digits) = DIGITS.into_iter().find(|it| Some(it.0) == system)?;
+    (!is_digits || id.len() < digits).then(|| format!("lacks the {digits} digits of {system}"))
 }
 
 /// A bank as a message names it.

@@ -1,9 +1,10 @@
 //! A pacs.008, and the checks that need nothing but the message.
 
 use crate::money::Decimal;
+use crate::plan::paid_agent;
 use crate::report::{Code, Fault};
 use crate::scan::{Fields, Scanned, scan};
-use crate::{Error, Result};
+use crate::{Directory, Error, Result};
 
 /// A customer credit transfer, bare or in an envelope.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -16,6 +17,17 @@ impl Message {
             Some(missing) => Err(Error::new(format_args!("GrpHdr has no {missing}"))),
             None => Ok(Self(scanned)),
         }
+    }
+
+    /// Gives it an [objection](Self::objection) if `directory` leaves open which bank a transaction is for.
+    pub fn checked_against(mut self, directory: &Directory) -> Self {
+        let Scanned { header, transactions, objection, .. } = &mut self.0;
+        let doubt = |(fields, number): (&Fields, usize)| {
+            let cause = directory.doubt(&paid_agent(header, fields))?;
+            Some(Error::new(format_args!("transaction {number}: {cause}")))
+        };
+        *objection = objection.take().or_else(|| transactions.iter().zip(1..).find_map(doubt));
+        self
     }
 
     /// How many transactions it has.

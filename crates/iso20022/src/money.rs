@@ -45,12 +45,6 @@ impl Currency {
         self.decimals
     }
 
-    /// `country` is a code of two letters.
-    pub(crate) fn is_used_in(&self, country: &str) -> bool {
-        let listed = iso_currency::Currency::from_code(&self.code).zip(country.parse().ok());
-        listed.is_some_and(|(currency, country)| currency.used_by().contains(&country))
-    }
-
     fn unit(&self) -> u128 {
         10u128.pow(SCALE - u32::from(self.decimals))
     }

@@ -48,7 +48,7 @@ impl Scheme<'_> {
             let agent = paid_agent(header, fields);
             let (amount, mark) = (self.amount(fields), Mark::of(fields));
             let summary = Summary::of(fields, &agent, may_mark.then(|| mark.clone()));
-            let receiver = self.directory.account(&agent, self.currency);
+            let receiver = self.directory.account(&agent);
             let due = due::require(&self.now, header, fields);
             let payment = totals.clone().and_then(|()| {
                 if uses[&reference] > 1 {
@@ -165,7 +165,7 @@ fn hashed_text(text: &str) -> Reference {
 }
 
 /// The instructed agent, or the creditor's if the message instructs none.
-fn paid_agent(header: &Fields, fields: &Fields) -> Agent {
+pub(crate) fn paid_agent(header: &Fields, fields: &Fields) -> Agent {
     let instructing = [fields, header].into_iter().find(|it| it.has_instructed_agent);
     instructing.map_or_else(|| Agent::of(fields, "CdtrAgt"), |it| Agent::of(it, "InstdAgt"))
 }

@@ -79,9 +79,11 @@ impl App {
     /// The message, and what it counts for toward the limits for as long as its transactions wait.
     async fn parse(&self, body: Payload<MAX_BYTES>) -> Answer<(Message, impl Send + use<>)> {
         let (turn, room) = (self.parsed.clone().acquire_owned().await, self.transactions.clone());
+        let directory = self.gateway.messaging.directory.clone();
         off_thread(move || {
             let _turn = turn;
             let message = Message::parse(&body.bytes).map_err(Refusal::malformed)?;
+            let message = message.checked_against(&directory);
             let places = room.try_acquire_many_owned(message.count() as u32);
             Ok((message, (places.map_err(|_| Refusal::busy("transactions"))?, body)))
         })

@@ -38,7 +38,7 @@ fn a_change_to_any_field_counts_unless_the_manual_calls_that_field_harmless() {
 }
 
 fn change_each_field(version: ProtocolVersion) {
-    let bank = Bank { version, ..Bank::new("USD", &["021000021"]) };
+    let bank = Bank { version, ..Bank::of_one("USD", "021000021") };
     let without = |text: &str, name: &str| {
         let (start, end) = (format!("<{name}>"), format!("</{name}>"));
         let (start, end) = (text.rfind(&start).unwrap(), text.rfind(&end).unwrap() + end.len());
@@ -72,7 +72,7 @@ fn change_each_field(version: ProtocolVersion) {
 
 #[test]
 fn an_unknown_element_is_refused_by_name_unless_a_harmless_one_holds_it() {
-    let bank = Bank::new("USD", &["021000021"]);
+    let bank = Bank::of_one("USD", "021000021");
     for (path, end) in elements(FULL).into_iter().filter(|it| !is_listed_as_harmless(&it.0)) {
         let text = [&FULL[..end], "<Novel>1</Novel>", &FULL[end..]].concat();
         let error = bank.plan(&text).expect_err(&path.join("/")).to_string();

@@ -1,3 +1,4 @@
+mod directory;
 mod fields;
 mod planning;
 mod reading;
@@ -54,6 +55,13 @@ impl Bank {
         }
     }
 
+    /// Its one agent has the account 1. A member id is an American routing number.
+    fn of_one(currency: &str, agent: &str) -> Self {
+        let (mut bank, is_member) = (Self::new(currency, &[]), agent.parse::<u32>().is_ok());
+        bank.directory.insert(agent, is_member.then_some("USABA"), account(1)).unwrap();
+        bank
+    }
+
     fn usual() -> Self {
         Self::new("EUR", &["BBBBFRPPXXX", "021000021"])
     }
@@ -64,7 +72,7 @@ impl Bank {
         let first_version = raised_from.unwrap_or(*version);
         let now = "2027-01-05T08:00+11:00[+11:00]".parse().unwrap();
         let scheme = Scheme { currency, directory, now, version: *version, first_version };
-        let message = Message::parse(text.as_bytes())?;
+        let message = Message::parse(text.as_bytes())?.checked_against(directory);
         message.objection().map_or_else(|| scheme.plan(&message), Err)
     }
 

@@ -8,7 +8,7 @@ use crate::{Bank, TRANSFER, UETR, account, code, edited, pay, proved, transactio
 
 const MEMBER: &str = "<ClrSysMmbId><MmbId>021000021</MmbId></ClrSysMmbId>";
 
-fn instructing(id: &str, before: &str) -> String {
+pub fn instructing(id: &str, before: &str) -> String {
     edited(before, &format!("<InstdAgt><FinInstnId>{id}</FinInstnId></InstdAgt>{before}"))
 }
 
@@ -115,32 +115,6 @@ fn a_transfer_is_paid_within_its_times_however_they_are_written() {
         "<TillTm>24:00:00.0+00:00</TillTm>",
     ] {
         assert_eq!(Bank::usual().codes(&within(times)), ["ACSC"], "{times}");
-    }
-}
-
-#[test]
-fn a_member_id_counts_only_in_its_own_clearing_system() {
-    let mut bank = Bank::new("EUR", &["BIRCGB22", "37040044"]);
-    for (id, system, to) in [("062000", None, 1), ("7", Some("gbdsc"), 3), ("7", Some("Own"), 4)] {
-        bank.directory.insert(id, system, account(to)).unwrap();
-    }
-    for (bic, system, id, to) in [
-        ("", "", "062000", Some(1)),
-        ("BIRCGB22LON", "<Cd>GBDSC</Cd>", "062000", Some(1)),
-        ("", "<Cd>AUBSB</Cd>", "062000", None),
-        ("", "<Cd>IENCC</Cd>", "062000", None),
-        ("CEDAAU2S", "", "062000", None),
-        ("COBADEFF", "<Cd>DEBLZ</Cd>", "37040044", Some(2)),
-        ("", "<Cd>PLKNR</Cd>", "37040044", None),
-        ("", "<Cd>GBDSC</Cd>", "7", Some(3)),
-        ("", "<Prtry>own</Prtry>", "7", Some(4)),
-        ("", "<Cd>DEBLZ</Cd>", "7", None),
-        ("", "", "7", None),
-    ] {
-        let member = format!("<ClrSysId>{system}</ClrSysId><MmbId>{id}</MmbId>");
-        let agent = format!("<BICFI>{bic}</BICFI><ClrSysMmbId>{member}</ClrSysMmbId>");
-        let action = bank.only(&instructing(&agent, "<Dbtr>")).action;
-        assert_eq!(action, to.map_or(Action::Cancel, |it| pay(it, 1250)), "{agent}");
     }
 }
 

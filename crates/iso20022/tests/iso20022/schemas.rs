@@ -50,10 +50,10 @@ fn every_public_sample_is_paid_in_its_currency_and_in_no_other() {
         ("13-sepa", "EUR", 50_000, "BNPAFRPPXXX"),
     ] {
         let text = fs::read_to_string(public(&format!("samples/pacs.008.001.{name}.xml"))).unwrap();
-        let bank = Bank::new(currency, &[agent]);
+        let bank = Bank::of_one(currency, agent);
         assert_eq!(bank.only(&text).action, pay(1, amount), "{name}");
         assert!(valid_report(&bank, &text).contains("<TxSts>ACSC<"));
-        assert!(valid_report(&Bank::new("CHF", &[agent]), &text).contains("<Cd>AM03<"));
+        assert!(valid_report(&Bank::of_one("CHF", agent), &text).contains("<Cd>AM03<"));
     }
 }
 

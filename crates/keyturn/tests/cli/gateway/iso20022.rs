@@ -28,7 +28,7 @@ pub fn start(sandbox: &Sandbox, agent: &str, to: &str) -> Gateway {
 }
 
 /// Each transaction is the end of a UETR, and an amount.
-fn message(transactions: &[(u32, &str)]) -> String {
+pub fn message(transactions: &[(u32, &str)]) -> String {
     let one =
         &TRANSFER[TRANSFER.find("<CdtTrfTxInf>").unwrap()..TRANSFER.find("</FIToFI").unwrap()];
     let each = |(end, sum): &(u32, &str)| {
@@ -38,12 +38,12 @@ fn message(transactions: &[(u32, &str)]) -> String {
     all.replace("<NbOfTxs>1", &format!("<NbOfTxs>{}", transactions.len()))
 }
 
-fn post(gateway: &Gateway, text: &str) -> (u16, Value) {
+pub fn post(gateway: &Gateway, text: &str) -> (u16, Value) {
     send(gateway.request(Method::POST, "/v1/iso20022").body(text.to_owned()))
 }
 
 /// The texts of the elements that have one of `tags`.
-fn texts(xml: &Value, tags: &[&str]) -> String {
+pub fn texts(xml: &Value, tags: &[&str]) -> String {
     let elements = xml.as_str().unwrap().split('<').filter_map(|it| it.split_once('>'));
     Vec::from_iter(elements.filter(|it| tags.contains(&it.0)).map(|it| it.1)).join(" ")
 }

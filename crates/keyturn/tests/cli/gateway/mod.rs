@@ -3,6 +3,7 @@
 mod atomic;
 mod clearing;
 mod copies;
+mod directory;
 mod flooding;
 mod holds;
 mod iso20022;
