@@ -2,14 +2,18 @@
 
 use std::sync::Arc;
 
-use axum::extract::{MatchedPath, Request};
+use axum::body::{Body, HttpBody};
+use axum::extract::{FromRequest, MatchedPath, Request};
 use axum::http::{Method, Uri};
 use axum::{Extension, Json, Router, middleware};
 use keyturn_api::{ErrorCode, Health, paths};
 use utoipa::openapi::path::ParameterIn;
 use utoipa::openapi::{Content, OpenApi, Ref, RefOr, ResponseBuilder};
 
-use crate::extract::{Answer, Failure, malformed};
+use crate::extract::{Answer, Failure, Payload, malformed};
+
+/// The longest body that is read to see whether it says nothing.
+const MAX_EMPTY_BYTES: usize = 64;
 
 /// Has `router` refuse whatever `description` lacks. That must have the schema `ErrorBody`.
 pub fn described<S: Clone + Send + Sync + 'static>(
@@ -17,7 +21,7 @@ pub fn described<S: Clone + Send + Sync + 'static>(
     description: OpenApi,
 ) -> Router<S> {
     router
-        .route_layer(middleware::map_request(refuse_stray_query))
+        .route_layer(middleware::map_request(refuse_strays))
         .fallback(unknown_route)
         .method_not_allowed_fallback(wrong_method)
         .layer(Extension(Arc::new(with_errors(description))))
@@ -35,20 +39,43 @@ pub async fn openapi(Extension(description): Extension<Arc<OpenApi>>) -> Json<Ar
     Json(description)
 }
 
-/// A route with parameters refuses unknown ones as it reads them. This does so for the other routes.
-async fn refuse_stray_query(
+/// A route with parameters or a body refuses unknown fields as it reads them. This does so for the
+/// other routes.
+async fn refuse_strays(
     route: MatchedPath,
     Extension(description): Extension<Arc<OpenApi>>,
     request: Request,
 ) -> Answer<Request> {
-    let Some(query) = request.uri().query().filter(|it| !it.is_empty()) else { return Ok(request) };
-    let item = description.paths.get_path_item(route.as_str());
-    let operations = item.into_iter().flat_map(|item| item.get.iter().chain(&item.post));
-    let mut parameters = operations.flat_map(|operation| operation.parameters.iter().flatten());
-    if parameters.any(|it| matches!(it, RefOr::T(it) if it.parameter_in == ParameterIn::Query)) {
+    let (route, item) = (route.as_str(), description.paths.get_path_item(route.as_str()));
+    let operation = item.and_then(|item| match *request.method() {
+        Method::GET | Method::HEAD => item.get.as_ref(),
+        Method::POST => item.post.as_ref(),
+        _ => None,
+    });
+    // The router refuses its method.
+    let Some(operation) = operation else { return Ok(request) };
+    let mut parameters = operation.parameters.iter().flatten();
+    if let Some(query) = request.uri().query().filter(|it| !it.is_empty())
+        && !parameters.any(|it| matches!(it, RefOr::T(it) if it.parameter_in == ParameterIn::Query))
+    {
+        return Err(malformed(format_args!("{route} takes no parameters, but got {query}")));
+    }
+    if operation.request_body.is_some() || request.body().is_end_stream() {
         return Ok(request);
     }
-    Err(malformed(format_args!("{} takes no parameters, but got {query}", route.as_str())))
+    let (parts, body) = request.into_parts();
+    let read = Request::from_parts(parts.clone(), body);
+    match Payload::<MAX_EMPTY_BYTES>::from_request(read, &()).await {
+        Ok(body) if says_nothing(&body.bytes) => Ok(Request::from_parts(parts, Body::empty())),
+        Err(failure) if failure.0.code != ErrorCode::TooLarge => Err(failure),
+        _ => Err(malformed(format_args!("{route} takes no body, and would ignore this one"))),
+    }
+}
+
+/// Many libraries cannot post without a JSON value.
+fn says_nothing(body: &[u8]) -> bool {
+    let signs = Vec::from_iter(body.iter().copied().filter(|it| !it.is_ascii_whitespace()));
+    matches!(&signs[..], b"" | b"{}" | b"null")
 }
 
 /// Any route can fail, and all fail in the same way.

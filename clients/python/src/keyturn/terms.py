@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, Self
 from .clearing import Accept, Pledge
 from .encoding import encode, from_hex
 from .errors import require
-from .files import parse_json, read_json, write_document
+from .files import parse_json, read_json, require_only, write_document
 from .genesis import Genesis
 from .lines import amount_from_json
 from .references import kept_for_terms, make_reference
@@ -121,6 +121,9 @@ class TermsFile:
     @classmethod
     def _from_json(cls, genesis: Genesis, fields: Any) -> Self:
         require(fields["kind"] == _KIND, "it is of another kind")
+        require_only(fields, "kind", "network", "name", "settler", "legs")
+        for leg in fields["legs"]:
+            require_only(leg, "from", "to", "amount")
         legs = tuple(
             Leg(from_hex(it["from"]), from_hex(it["to"]), amount_from_json(it["amount"]))
             for it in fields["legs"]

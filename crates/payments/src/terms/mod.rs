@@ -22,12 +22,19 @@ const LEGS_AT_ONCE: usize = 16;
 
 /// The file that all parties get. Its digest is computed from these fields each time.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-#[serde(tag = "kind", rename = "keyturn-terms")]
+#[serde(deny_unknown_fields)]
 pub struct Terms {
+    kind: Kind,
     network: Hash,
     name: String,
     settler: AccountId,
     legs: Vec<Part>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+enum Kind {
+    #[serde(rename = "keyturn-terms")]
+    Terms,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -47,7 +54,7 @@ impl Terms {
         mut legs: Vec<Part>,
     ) -> Result<Self> {
         legs.sort_by_key(|part| part.from == settler);
-        Self { network, name: name.to_owned(), settler, legs }.checked(network)
+        Self { kind: Kind::Terms, network, name: name.to_owned(), settler, legs }.checked(network)
     }
 
     /// As [`Self::draw`], with the legs of a CSV file.

@@ -213,3 +213,18 @@ fn known_limit_a_silent_node_keeps_nobody_from_learning_that_a_hold_is_unknown()
     assert_ne!(with_silent, "timeout", "it waits for the silent node");
     assert_eq!(with_silent, "not_found");
 }
+
+#[test]
+fn a_request_to_end_a_hold_that_says_more_leaves_it_open() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let [bank, shop] =
+        ["bank", "test:1"].map(|it| Gateway::start(&sandbox, &format!("--from {it}")));
+    let held = ok(bank.pay(&with(&orders(&sandbox)("A", 900), "hold", 600)));
+    let path = format!("/v1/holds/{}", held["id"].as_str().unwrap());
+    let end = |verb, body| send(shop.request(Method::POST, &format!("{path}/{verb}")).json(&body));
+    refused(400, "malformed", end("accept", json!({"amount": "100"})));
+    refused(400, "malformed", end("decline", json!({"reason": "AC04"})));
+    refused(400, "malformed", end("decline", json!({"reason": "x".repeat(100_000)})));
+    assert_eq!(bank.read(&path)["state"], "held");
+    assert_eq!(ok(end("accept", json!({})))["state"], "accepted");
+}

@@ -1,5 +1,7 @@
 //! Each route, with good requests and bad ones.
 
+use std::time::Duration;
+
 use std::thread;
 
 use keyturn_api::ErrorCode;
@@ -60,7 +62,9 @@ fn a_request_with_no_token_or_a_fault_gets_its_cause_and_moves_nothing() {
     let (gateway, order) = (Gateway::start(&sandbox, "--from bank"), orders(&sandbox)("A", 1));
     for (path, item) in gateway.read("/openapi.json")["paths"].as_object().unwrap() {
         let method = if item["post"].is_null() { Method::GET } else { Method::POST };
-        let bare = || http().request(method.clone(), format!("{}{path}", gateway.url)).json(&order);
+        let body = if path.starts_with("/v1") { order.to_string() } else { String::new() };
+        let url = format!("{}{path}", gateway.url);
+        let bare = || http().request(method.clone(), &url).body(body.clone());
         for request in [bare(), bare().bearer_auth(&gateway.token[1..])] {
             assert_eq!(send(request).0, if path.starts_with("/v1") { 401 } else { 200 }, "{path}");
         }
@@ -140,4 +144,42 @@ fn what_a_node_only_says_is_never_an_outcome_a_conflict_or_unpaid() {
     sandbox.forget_anchors();
     refused(503, "pruned", through(&pruned).get("/v1/payments/never"));
     assert_eq!(balance(&sandbox), 999);
+}
+
+#[test]
+fn no_route_of_a_gateway_or_a_node_ignores_a_parameter_or_a_field() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let gateway = Gateway::start(&sandbox, "--from bank");
+    for url in [gateway.url.clone(), net.network.apis()[0].clone()] {
+        let ask = |method, path: &str| {
+            http().request(method, format!("{url}{path}")).bearer_auth(&gateway.token)
+        };
+        let description = ok(send(ask(Method::GET, "/openapi.json")));
+        for (route, item) in description["paths"].as_object().unwrap() {
+            // Only a gateway with a directory reads this one's body.
+            if route == "/v1/iso20022" {
+                continue;
+            }
+            let method = if item["post"].is_null() { Method::GET } else { Method::POST };
+            let path = route.replace("{id}", &"ab".repeat(32)).replace("{height}", "1");
+            let path = path.replace("{reference}", &"ab".repeat(16));
+            let with_field = ask(method.clone(), &path).json(&json!({"stray": 1}));
+            for request in [with_field, ask(method, &format!("{path}?stray=1"))] {
+                let (status, said) = send(request.timeout(Duration::from_secs(20)));
+                assert_eq!(status, 400, "{url}{path}: {said}");
+            }
+        }
+    }
+
+    let [bank, shop] = ["bank", "test:1"].map(|it| sandbox.ok(&format!("account show {it}")));
+    let leg = json!({"from": bank["id"], "to": shop["id"], "amount": 1});
+    let post = |path, body: &Value| send(gateway.request(Method::POST, path).json(body));
+    let asked = json!({"name": "cycle", "settler": shop["id"], "legs": [leg]});
+    let terms = ok(post("/v1/terms/draw", &asked));
+    ok(post("/v1/terms/check", &terms));
+    for (field, value) in [("until", "noon"), ("kind", "keyturn-draft")] {
+        refused(400, "malformed", post("/v1/terms/hold?seconds=60", &with(&terms, field, value)));
+    }
+    let joint = http().post(format!("{}/v1/transfers?joint_proofs=true", net.network.apis()[0]));
+    refused(400, "malformed", send(joint.json(&json!({"transfers": []}))));
 }

@@ -57,6 +57,9 @@ pub async fn submit(
     room.map_err(|error| app.blame_disk(error))?;
     match payload.form {
         Form::Binary => submit_binary(&app, payload, query.joint_proofs.unwrap_or(false)),
+        Form::Json if query.joint_proofs == Some(true) => {
+            Err(malformed("joint_proofs: only a binary answer has those"))
+        }
         Form::Json => submit_json(&app, payload).await,
     }
 }
