@@ -32,6 +32,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [One burst all but stops the chain on slow links](burst-halts-slow-links.md)
 - [Busy followers shut out a quiet one](busy-guests-shut-out-another.md)
 - [The simulator waited for a change that was rightly postponed](calm-waited-for-a-lost-applicant.md)
+- [A camt.053 booked an open hold as a paid transfer](camt-booked-an-open-hold.md)
 - [Certificates went while their only keeper was down](certificates-went-without-their-keeper.md)
 - [The fault check blamed a sound network](check-blamed-a-sound-network.md)
 - [The fault check took a failed read for pruning](check-took-a-failed-read-for-pruning.md)

@@ -114,11 +114,26 @@ def _check_camt(facts: Facts, call: Exchange) -> None:
     require(
         last == call.args["query"]["to"] or not is_closed, "it ends early, and is called closed"
     )
-    paths = ("{*}Amt", "{*}CdtDbtInd", "{*}AcctSvcrRef", ".//{*}ClrSysRef")
+    paths = ("{*}Amt", "{*}CdtDbtInd", "{*}Sts/{*}Cd", "{*}AcctSvcrRef", ".//{*}ClrSysRef")
     shown = [[*map(it.findtext, paths)] for it in statement.findall("{*}Ntry")]
-    require(shown == [_booking(it) for it in entries if it.change], "its entries differ")
+    made = {it.reference for it in entries if it.role == Role.RESERVER and it.change}
+    ended = {it.reference for it in entries if it.role == Role.DEBTOR}
+    within = made & ended
+    right = [line for it in entries for line in _bookings(it, it.reference in within)]
+    require(shown == right, "its entries differ")
 
 
-def _booking(entry: Entry) -> list[str]:
-    side = "CRDT" if entry.change > 0 else "DBIT"
-    return [decimal(abs(entry.change)), side, entry.transfer.hex()[32:], entry.reference.hex()]
+def _bookings(entry: Entry, is_within: bool) -> list[list[str | None]]:
+    """`is_within`: a hold with the entry's reference begins and ends in the statement."""
+
+    def line(side: str, status: str, suffix: str = "") -> list[str | None]:
+        reference = None if suffix else entry.reference.hex()
+        return [decimal(entry.amount), side, status, entry.transfer.hex()[32:] + suffix, reference]
+
+    if entry.role == Role.DEBTOR:
+        release = [] if is_within else [line("CRDT", "BOOK", "-R")]
+        return release + ([] if entry.change else [line("DBIT", "BOOK")])
+    if entry.role == Role.RESERVER and entry.change:
+        pending = [line("CRDT", "PDNG", "-R"), line("DBIT", "PDNG")]
+        return [] if is_within else [line("DBIT", "BOOK", "-H"), *pending]
+    return [line("CRDT" if entry.change > 0 else "DBIT", "BOOK")] if entry.change else []

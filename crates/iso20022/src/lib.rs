@@ -29,7 +29,7 @@ pub use money::Currency;
 pub use plan::{Scheme, names_head_office, reference_of_text};
 pub use report::{Fault, Status};
 pub use scan::{MAX_BYTES, MAX_DEPTH, MAX_TRANSACTIONS};
-pub use statement::Statement;
+pub use statement::{Page, Statement};
 pub use summary::currency_in_memo;
 
 /// Why a message cannot be read or written.

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::HeaderMap;
-use axum::http::header::ACCEPT;
+use axum::http::header::{ACCEPT, LINK};
+use axum::http::{HeaderMap, Uri};
 use axum::response::IntoResponse;
 use jiff::tz::TimeZone;
 use keyturn_chain::{AccountId, Height};
 use keyturn_client::{Light, Statement};
-use keyturn_iso20022::{Currency, Directory};
+use keyturn_iso20022::{Currency, Directory, Page};
 use keyturn_payments::period::{End, Heights, Period, now_ms, time_zone};
 use keyturn_serve::extract::{Query, typed};
 use serde::Deserialize;
@@ -40,6 +40,8 @@ pub struct Asked {
     /// If the period has over 100,000 entries, give its first part, and `next`.
     #[serde(default)]
     partial: bool,
+    /// The number of this part of a camt.053. The header `Link` of the part before has it.
+    page: Option<u32>,
 }
 
 /// A verified statement, with the times of its blocks.
@@ -58,8 +60,12 @@ struct Read {
 pub async fn statement(
     State(app): State<Arc<App>>,
     Query(asked): Query<Asked>,
+    uri: Uri,
     headers: HeaderMap,
 ) -> Answer {
+    if asked.page.is_some_and(|it| !wants_xml(&headers) || !(1..Page::MOST).contains(&it)) {
+        return Err(Refusal::malformed("page: only the parts of a camt.053 have numbers, from 1"));
+    }
     let period = asked.period().map_err(Refusal::malformed)?;
     let place =
         app.statements.clone().try_acquire_owned().map_err(|_| Refusal::busy("statements"))?;
@@ -71,12 +77,26 @@ pub async fn statement(
     off_thread(move || {
         // This thread goes on if its caller leaves.
         let _place = place;
-        match &currency {
-            Some(currency) => read.camt(currency, &app.gateway.messaging.directory),
-            None => Ok(Json(read.answer()).into_response()),
-        }
+        let Some(currency) = &currency else { return Ok(Json(read.answer()).into_response()) };
+        let number = asked.page.unwrap_or(1);
+        let camt = read.camt(currency, &app.gateway.messaging.directory, number)?;
+        let link = read.next().map(|from| [(LINK, link(&uri, from, number + 1))]);
+        Ok((link, camt).into_response())
     })
     .await
+}
+
+/// Names the request for the rest of the period that `uri` asks for.
+fn link(uri: &Uri, from: Height, page: u32) -> String {
+    let mut link = format!("<{}?from={from}&page={page}", uri.path());
+    for pair in uri.query().unwrap_or_default().split('&') {
+        match pair.split_once('=') {
+            None | Some(("from" | "page", _)) => {}
+            Some(("date", day)) => link += &format!("&to={day}"),
+            Some(_) => link += &format!("&{pair}"),
+        }
+    }
+    link + r#">; rel="next""#
 }
 
 /// Whether the first type that the caller accepts is XML.
@@ -130,7 +150,13 @@ impl Read {
         Ok(Self { id, heights, zone: period.zone, part, times })
     }
 
-    fn camt(&self, currency: &Currency, directory: &Directory) -> Answer {
+    /// Where the rest of the period starts.
+    fn next(&self) -> Option<Height> {
+        (self.part.through < self.heights.to).then(|| self.part.through.next())
+    }
+
+    fn camt(&self, currency: &Currency, directory: &Directory, number: u32) -> Answer {
+        let is_last = self.next().is_none();
         let Statement { from, through, opening_balance, ref entries, .. } = self.part;
         let statement = keyturn_iso20022::Statement {
             account: self.id,
@@ -139,7 +165,8 @@ impl Read {
             heights: from..=through,
             period_ms: self.times[&from]..=self.times[&through],
             zone: &self.zone,
-            is_final: self.heights.is_closed && through == self.heights.to,
+            is_final: self.heights.is_closed && is_last,
+            page: (number > 1 || !is_last).then_some(Page { number, is_last }),
             opening_balance,
             entries,
             times_ms: &self.times,
@@ -152,7 +179,7 @@ impl Read {
         let Statement { from, through, opening_balance, closing_balance, ref entries, .. } =
             self.part;
         let changes = || entries.iter().map(|entry| entry.change());
-        let next = (through < self.heights.to).then(|| through.next());
+        let next = self.next();
         StatementAnswer {
             id: self.id,
             from,
@@ -168,5 +195,18 @@ impl Read {
             closing_balance,
             entries: entries.iter().map(|it| Line::new(it, self.times[&it.height])).collect(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_next_page_keeps_the_periods_end_and_zone() {
+        let uri = "/v1/statement?date=2027-01-06&time_zone=Etc%2FGMT%2B1&partial=true&page=2";
+        let rest = "from=9&page=3&to=2027-01-06&time_zone=Etc%2FGMT%2B1&partial=true";
+        let expected = format!(r#"</v1/statement?{rest}>; rel="next""#);
+        assert_eq!(link(&uri.parse().unwrap(), Height(9), 3), expected);
     }
 }

@@ -8,7 +8,7 @@ use std::{env, fs};
 use keyturn_chain::{
     Amount, Details, Entry, Height, Memo, Outcome, Reason, Reference, Role, TransferId,
 };
-use keyturn_iso20022::{Message, Statement};
+use keyturn_iso20022::{Message, Page, Statement};
 
 use crate::planning::faulty;
 use crate::{Bank, TRANSFER, UETR, account, edited, pay};
@@ -99,6 +99,7 @@ fn a_statement_is_valid_and_books_only_what_moved() {
         period_ms: 0..=9000,
         zone: &jiff::tz::TimeZone::fixed(jiff::tz::offset(-5)),
         is_final: true,
+        page: None,
         opening_balance: Amount(100),
         entries: &entries,
         times_ms: &[(Height(5), 5000)].into(),
@@ -115,6 +116,20 @@ fn a_statement_is_valid_and_books_only_what_moved() {
         after("<DtTm>").iter().all(|it| it.starts_with("1969-12-31") && it.ends_with("-05:00"))
     );
     assert_eq!(after("<AcctSvcrRef>")[1..], ["02".repeat(16), "00".repeat(16) + "-C"]);
+    let holds = [
+        entry(Role::Debtor, 1, Outcome::Settled, 100, b""),
+        entry(Role::Debtor, 2, Outcome::Expired, 105, b""),
+        entry(Role::Reserver, 1, Outcome::Held, 100, b"rent"),
+    ];
+    let page = Some(Page { number: Page::MOST, is_last: false });
+    let part = Statement {
+        entries: &holds,
+        page,
+        heights: Height(1)..=Height(9),
+        period_ms: 0..=1,
+        ..statement
+    };
+    assert_valid("camt.053.001.08", &part.write(1, 0).unwrap());
     let empty = Statement { entries: &[], is_final: false, ..statement };
     assert_valid("camt.053.001.08", &empty.write(1, 0).unwrap());
     assert!(Statement { opening_balance: Amount(u64::MAX), ..empty }.write(1, 0).is_err());

@@ -11,6 +11,7 @@ mod joint;
 mod keys;
 mod requests;
 mod running;
+mod statements;
 
 use std::process::{Child, Command, Stdio};
 
