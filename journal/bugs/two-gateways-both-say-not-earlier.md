@@ -4,13 +4,13 @@
 
 **Cause.** A copy calls an order its own if it has sent one with that id. Copies differ only by the last height that they give an order, of which there are 76 by default. Two that have drawn the same one sign the same order.
 
-**Open.** Nothing on the chain tells those two requests apart, so no gateway can know which was first.
+**Fix.** The gateway no longer says it. Nothing on the chain tells those two requests apart, so no gateway can know which was first.
 
 | Option | Verdict |
 |---|---|
 | A nonce in the memo | The memo is the caller's, and a repeat with another one is a conflict |
 | A nonce in the order | It takes a new encoding for every signer and verifier. A caller could still not count answers, since the one `false` can be lost on its way |
 | Ask the node whether the order was new to it | Two nodes can each get it first |
-| Leave the field out unless it is true | Programs that read it, as the docs of 0.4.0 show it, would break |
+| Leave the field out unless it is true | Declined in 0.4.1, since programs that read it would break. Chosen in 0.5.0: those programs booked twice |
 
-**Expected to fail:** `known_limit_of_two_copies_that_get_one_payment_only_one_says_that_it_is_not_earlier`.
+**Test.** `two_copies_that_get_one_payment_do_not_both_claim_it`.

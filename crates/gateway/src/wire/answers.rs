@@ -19,8 +19,9 @@ pub struct PaymentAnswer {
     pub height: Option<Height>,
     #[schema(value_type = String)]
     pub id: TransferId,
-    /// True if the outcome is known to be another request's doing. Requests that overlap at several
-    /// copies can send the very same order and all get false, so book payments by their references.
+    /// True if the outcome is known to be another request's doing, and otherwise left out. No copy can
+    /// know the opposite, since requests that overlap can send the very same order.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub earlier: bool,
     /// Its block's time in milliseconds since 1970, if a node still proves that.
     pub time: Option<u64>,

@@ -28,7 +28,7 @@ fn a_list_settles_whole_and_once_or_moves_nothing() {
         let list = Vec::from_iter((0..256).map(|it| order(&format!("{it:A<256}"), 1)));
         let settled = ok(pay_all(&bank, &list));
         assert_eq!(each(&settled, "outcome"), ["settled"; 256]);
-        assert_eq!(each(&settled, "earlier"), [false; 256]);
+        assert_eq!(each(&settled, "earlier"), [const { Value::Null }; 256]);
         let again = Vec::from_iter(settled["payments"].as_array().unwrap().iter().map(earlier));
         assert_eq!(ok(pay_all(&bank, &list)), json!({"outcome": "settled", "payments": again}));
 

@@ -139,8 +139,7 @@ fn a_restarted_copy_proves_unpaid_without_the_old_statement_and_never_of_a_hidde
 }
 
 #[test]
-#[should_panic(expected = "both say that they have paid")]
-fn known_limit_of_two_copies_that_get_one_payment_only_one_says_that_it_is_not_earlier() {
+fn two_copies_that_get_one_payment_do_not_both_claim_it() {
     // In so short a window, all copies give their orders the same last height.
     let (sandbox, _net) =
         with_bank(&Init { window_blocks: Some(15), block_ms: Some(500), ..quick(1) });
@@ -152,7 +151,7 @@ fn known_limit_of_two_copies_that_get_one_payment_only_one_says_that_it_is_not_e
             let callers = copies.each_ref().map(|copy| scope.spawn(move || copy.pay(order)));
             callers.map(|it| ok(it.join().unwrap()))
         });
-        assert!(answers.iter().any(|it| it["earlier"] == true), "both say that they have paid");
+        assert!(answers.iter().all(|it| it["earlier"] != false), "both say that they have paid");
     }
 }
 

@@ -82,7 +82,7 @@ fn a_copy_that_lacks_the_new_keys_says_so_and_pays_once_it_has_them() {
     let public = refused(503, "missing_key", gateway.get("/readyz"));
     assert_eq!(public["error"]["message"], "the gateway is not ready");
     shell(&sandbox, "cp -a bank/keys copy");
-    assert_eq!(ok(gateway.pay(&rent))["earlier"], false);
+    assert_eq!(ok(gateway.pay(&rent)).get("earlier"), None);
 }
 
 #[test]

@@ -35,7 +35,7 @@ fn a_payment_has_one_outcome_which_its_repeat_its_look_up_and_its_receipt_all_sh
 
     let rent = with(&order(name, 900), "memo", "März \"1\"");
     let paid = described(&gateway, "PaymentAnswer", ok(gateway.pay(&rent)));
-    assert_eq!((&paid["outcome"], &paid["earlier"]), (&json!("settled"), &json!(false)));
+    assert_eq!((&paid["outcome"], &paid["earlier"]), (&json!("settled"), &Value::Null));
     assert_eq!(ok(gateway.pay(&rent)), earlier(&paid));
     assert_eq!(gateway.read(path), earlier(&paid));
     gateway.save_receipt(&sandbox, &format!("{path}/receipt"));
@@ -87,7 +87,7 @@ fn a_request_with_no_token_or_a_fault_gets_its_cause_and_moves_nothing() {
         assert_eq!(gateway.get(&format!("/v1/{path}")).0, 400, "{path}");
     }
     assert_eq!(gateway.read("/v1/statement")["count"], 1);
-    assert_eq!(ok(gateway.pay(&order))["earlier"], false);
+    assert_eq!(ok(gateway.pay(&order)).get("earlier"), None);
 }
 
 #[test]
