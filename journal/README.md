@@ -117,6 +117,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 |---|---|
 | [baseline](baseline.md) | The first whole build, and release 0.2 on a quiet machine |
 | [separate-machines](separate-machines.md) | Early migration runs on 150 machines |
+| [judging](judging.md) | A judge that ends soon after a run on many machines, and runs that follow one another |
 | [national-run](national-run.md) | Lattice payments at a nation's rate on 150 machines, and 500 validators |
 | [measuring-0.4](measuring-0.4.md) | The cost of the clearing ledger, a large state, quick blocks, halts, and why acceptances missed their blocks |
 | [timeline](timeline.md), [whole-machine](whole-machine.md) | Where a block's time goes, and a machine's |

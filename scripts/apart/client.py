@@ -53,6 +53,7 @@ def load_options(machine: Machine, at: int) -> list[object]:
     plan, clients = machine.plan, len(machine.plan.clients)
     options: list[object] = ["--start-at", at, "--history", "history", "--timeout", DRAIN_S]
     options += ["--opened", "--accounts", plan.accounts, *plan.account_options()]
+    options += ["--give-up", plan.give_up] * (plan.give_up is not None)
     if plan.gateways:
         for number in plan.gateways_of(machine.index):
             options += ["--gateway", f"http://{plan.gateway_address(number)}"]

@@ -8,9 +8,11 @@ import time
 import urllib.request
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import dataclass
+from enum import Enum, auto
 from http.client import HTTPException
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 from .plan import Plan, RunError
 
@@ -19,23 +21,63 @@ POLL_S = 0.1
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
+class Role(Enum):
+    VALIDATOR = auto()
+    CLIENT = auto()
+    # A judge that is no client.
+    JUDGE = auto()
+
+
+@dataclass(frozen=True)
+class Places:
+    data: Path
+    results: Path
+    # In place of the run's own.
+    keyturn: Path | None
+
+
+@dataclass(frozen=True)
 class Machine:
-    def __init__(self, run: Path, host: str, data: Path, results: Path) -> None:
-        self.run, self.plan, self.net = run, Plan.read(run), run / "net"
-        peers = self.plan.validators if host in self.plan.validators else self.plan.clients
-        if host not in peers:
+    """A host, or one validator's share of a host that has several."""
+
+    run: Path
+    plan: Plan
+    host: str
+    role: Role
+    # Its place among the validators, or among the clients.
+    index: int
+    data: Path
+    results: Path
+    keyturn: Path
+
+    @classmethod
+    def parts_of(cls, run: Path, plan: Plan, host: str, places: Places) -> list[Self]:
+        lists = {Role.VALIDATOR: plan.validators, Role.CLIENT: plan.clients}
+        parts = [(role, n) for role in lists for n, each in enumerate(lists[role]) if each == host]
+        if not parts and host != plan.judge:
             raise RunError(f"{host} has no part in this run")
-        # Its place among the validators, or among the clients.
-        self.index = peers.index(host)
-        self.data, self.results = data.resolve(), results.resolve()
-        for directory in (data, results):
-            directory.mkdir(parents=True, exist_ok=True)
+        machines = []
+        for role, index in parts or [(Role.JUDGE, 0)]:
+            own = f"validator{index}" if len(parts) > 1 else ""
+            data, results = (places.data / own).resolve(), (places.results / own).resolve()
+            for directory in (data, results):
+                directory.mkdir(parents=True, exist_ok=True)
+            keyturn = (places.keyturn or run / "bin/keyturn").resolve(strict=True)
+            machines.append(cls(run, plan, host, role, index, data, results, keyturn))
+        return machines
+
+    @property
+    def net(self) -> Path:
+        return self.run / "net"
 
     def spawn(self, name: str, program: str, *words: object) -> subprocess.Popen[bytes]:
         """Starts one of the run's programs, which writes NAME.json and NAME.log."""
-        command = [str(word) for word in (self.run / "bin" / program, "--json", *words)]
+        path = self.keyturn if program == "keyturn" else self.run / "bin" / program
+        command = [str(word) for word in (path, "--json", *words)]
         settings = {
             "KEYTURN_NETWORK": self.net / "network.json",
+            "KEYTURN_TUNING": self.plan.tuning,
+            "KEYTURN_LOG": os.environ.get("KEYTURN_LOG", "info,timeline=debug"),
             "XDG_STATE_HOME": self.data / name,
         }
         environment = os.environ | {key: str(value) for key, value in settings.items()}
@@ -57,7 +99,11 @@ class Machine:
 
     def finish(self, name: str, process: subprocess.Popen[bytes]) -> None:
         if process.wait() != 0:
-            raise RunError(f"{name} failed: {(self.results / f'{name}.json').read_text()}")
+            raise RunError(f"{name} failed: {self.last_words(name)}")
+
+    def last_words(self, name: str) -> str:
+        said, log = ((self.results / f"{name}.{kind}").read_text() for kind in ("json", "log"))
+        return f"{said[:600]} {log[-400:]}".strip()
 
     def call(self, name: str, program: str, *words: object) -> None:
         self.finish(name, self.spawn(name, program, *words))
@@ -98,12 +144,18 @@ def fetch(url: str) -> str | None:
         return None
 
 
-def wait_until(what: str, is_done: Callable[[], object]) -> None:
-    deadline = time.monotonic() + PATIENCE_S
+def wait_until(what: str, is_done: Callable[[], object], seconds: float = PATIENCE_S) -> None:
+    if not comes_true(is_done, seconds):
+        raise RunError(f"waited {seconds} s for {what}")
+
+
+def comes_true(is_done: Callable[[], object], seconds: float) -> bool:
+    deadline = time.monotonic() + seconds
     while not is_done():
         if time.monotonic() > deadline:
-            raise RunError(f"waited {PATIENCE_S} s for {what}")
+            return False
         time.sleep(POLL_S)
+    return True
 
 
 def sleep_until(moment: float) -> None:

@@ -2,11 +2,14 @@
 
 import json
 from dataclasses import asdict, dataclass
+from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Self
 
 PLAN_FILE = "plan.json"
 CLEAN_STOP, KILL, POWER_LOSS = KINDS = ("clean stop", "kill", "silent power loss")
+# Over a third of the weight is frozen, and later woken.
+HALT = "halt"
 
 
 class RunError(Exception):
@@ -27,6 +30,8 @@ class Wave:
 class Plan:
     validators: list[str]
     clients: list[str]
+    # It audits the run, and leads the others through the step `run`.
+    judge: str
     base_port: int
     # The validator that never goes down and prunes nothing.
     witness: int
@@ -40,6 +45,11 @@ class Plan:
     bulk: int
     near: bool
     gateways: int
+    give_up: float | None
+    # The validators' KEYTURN_TUNING.
+    tuning: str
+    # The seconds in which the clients derive their keys, before the load begins.
+    lead: int
     migrate_at: list[int]
     waves: list[Wave]
 
@@ -47,7 +57,11 @@ class Plan:
     def read(cls, run: Path) -> Self:
         if not (run / PLAN_FILE).exists():
             raise RunError("use the copy of this script that `prepare` put in the run's directory")
-        fields = json.loads((run / PLAN_FILE).read_text())
+        return cls.parse((run / PLAN_FILE).read_text())
+
+    @classmethod
+    def parse(cls, text: str) -> Self:
+        fields = json.loads(text)
         return cls(**fields | {"waves": [Wave(**wave) for wave in fields["waves"]]})
 
     def write(self, run: Path) -> None:
@@ -62,12 +76,29 @@ class Plan:
     def gateway_address(self, gateway: int) -> str:
         return f"127.0.0.1:{self.records_port(len(self.clients)) + gateway}"
 
+    @property
+    def conductor_port(self) -> int:
+        return self.records_port(len(self.clients)) + self.gateways
+
+    @property
+    def hosts(self) -> set[str]:
+        return {*self.validators, *self.clients, self.judge}
+
     def gateways_of(self, client: int) -> range:
         return range(client, self.gateways, len(self.clients))
 
     @property
     def seconds(self) -> int:
         return sum(self.lengths)
+
+    def step_spans(self) -> list[tuple[int, int]]:
+        """The first second of each rate, and the one after its last."""
+        return list(pairwise(accumulate(self.lengths, initial=0)))
+
+    def pause_after(self, wave: Wave) -> int:
+        """The second at which the next wave goes down, or the load ends."""
+        later = (each.down_s for each in self.waves if each.down_s > wave.down_s)
+        return min(later, default=self.seconds)
 
     def steps(self, share: float) -> list[str]:
         """The options of a load that sends this share of each rate."""

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import time
 from collections import defaultdict
@@ -14,6 +15,8 @@ from .machine import Machine, fetch, sleep_until
 FILE = "samples.jsonl"
 PERIOD_S = 2
 TICK_S = 1 / os.sysconf("SC_CLK_TCK")
+# Series of which there are many.
+BULKY = re.compile(r'_bucket\{|[{,](account|validator)="')
 
 Sample = dict[str, float]
 
@@ -23,8 +26,10 @@ def record(machine: Machine, at: int, process: str, api: str | None) -> None:
 
     def take() -> Sample:
         disk = {"disk_bytes": shutil.disk_usage(machine.data).used}
-        return disk | of_kernel() | of_threads(machine.pid(process)) | of_server(api)
+        pid = machine.pid(process)
+        return disk | of_kernel() | of_threads(pid) | of_writes(pid) | of_server(api)
 
+    (machine.results / "machine.json").write_text(json.dumps(description(machine, at)))
     write(machine, at, FILE, take)
 
 
@@ -46,9 +51,22 @@ def write(machine: Machine, at: int, name: str, take: Callable[[], Sample]) -> N
             last = now
 
 
-def read(file: Path) -> Iterator[Sample]:
+def description(machine: Machine, at: int) -> dict[str, object]:
+    processors = Path("/proc/cpuinfo").read_text()
+    model = "".join(re.findall(r"model name\s*: (.*)", processors)[:1])
+    return {
+        "index": machine.index,
+        "at": at,
+        "cores": os.cpu_count(),
+        "processor": model + " with IFMA" * ("avx512ifma" in processors),
+        "keyturn": str(machine.keyturn),
+    }
+
+
+def read(text: str) -> Iterator[Sample]:
     sample: Sample = {}
-    for line in file.read_text().splitlines():
+    # A machine that was stopped may have left half a line.
+    for line in text.split("\n")[:-1]:
         yield (sample := sample | json.loads(line))
 
 
@@ -74,6 +92,13 @@ def of_threads(pid: int | None) -> Sample:
     return {f"cores:thread {name}": round(count * TICK_S, 2) for name, count in ticks.items()}
 
 
+def of_writes(pid: int | None) -> Sample:
+    with suppress(OSError):
+        counts = dict(line.split(": ") for line in Path(f"/proc/{pid}/io").read_text().splitlines())
+        return {"written_bytes": int(counts["write_bytes"]) - int(counts["cancelled_write_bytes"])}
+    return {}
+
+
 def of_process(pid: int | None) -> Sample:
     """It counts threads that have ended too."""
     with suppress(OSError):
@@ -89,4 +114,4 @@ def name_and_ticks(stat: Path) -> tuple[str, int]:
 def of_server(api: str | None) -> Sample:
     lines = ((api and fetch(f"{api}/metrics")) or "").splitlines()
     series = (line.rpartition(" ") for line in lines if line.startswith("keyturn_"))
-    return {name: float(value) for name, _, value in series if "_bucket{" not in name}
+    return {name: round(float(value), 4) for name, _, value in series if not BULKY.search(name)}

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use keyturn_chain::{
-    Checkpoint, Era, Format, Genesis, Header, Height, History, Rejection, Schedule,
+    Checkpoint, Epochs, Era, Format, Genesis, Header, Height, History, Rejection, Schedule,
 };
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Redo, State};
@@ -192,8 +192,13 @@ impl Audit<'_> {
         if to.is_some_and(|to| to < from) {
             return Ok(());
         }
-        let bad_handover = follow_handovers(self.source, &mut schedule);
-        let result = self.check_epochs(&schedule, bad_handover.as_ref());
+        let mut bad_handover = follow_handovers(self.source, &mut schedule);
+        let begun = self.begin(schedule.epochs());
+        let mut result = begun.and_then(|()| self.check_epochs(&schedule, bad_handover.as_ref()));
+        while result.is_ok() && bad_handover.is_none() && self.source.await_more() {
+            bad_handover = follow_handovers(self.source, &mut schedule);
+            result = self.check_epochs(&schedule, bad_handover.as_ref());
+        }
         self.schedule = Some(schedule);
         result?;
         let next = self.head.height.next().max(from);
@@ -209,13 +214,9 @@ impl Audit<'_> {
         }
     }
 
-    fn check_epochs(
-        &mut self,
-        schedule: &Schedule,
-        bad_handover: Option<&BadHandover>,
-    ) -> Result<(), Failure> {
-        let (Self { source, options, from, .. }, epochs) = (&*self, schedule.epochs());
-        let (source, options, from) = (*source, *options, *from);
+    /// Chooses the block after which it starts.
+    fn begin(&mut self, epochs: Epochs) -> Result<(), Failure> {
+        let Self { source, options, from, .. } = *self;
         self.base = from.back(1);
         if options.depth.includes(Depth::Transfers) {
             let snapshots = source.snapshots().map_err(|fault| fault.at(from))?;
@@ -227,12 +228,24 @@ impl Audit<'_> {
                 self.load_state(None)?;
             }
         }
+        self.history =
+            (epochs.of(self.base) == 0).then(|| History::new(epochs, self.genesis.hash()));
+        Ok(())
+    }
+
+    /// Checks those up to the source's head that are not joined yet.
+    fn check_epochs(
+        &mut self,
+        schedule: &Schedule,
+        bad_handover: Option<&BadHandover>,
+    ) -> Result<(), Failure> {
+        let (source, options, epochs) = (self.source, self.options, schedule.epochs());
         if source.head() == Height::GENESIS {
             return Ok(());
         }
-        let (lowest, last) =
-            (epochs.of(self.base), epochs.of(self.end().back(1).min(source.head())));
-        self.history = (lowest == 0).then(|| History::new(epochs, self.genesis.hash()));
+        let after_joined = self.last.as_ref().map(|last| epochs.of(last.height) + 1);
+        let lowest = after_joined.unwrap_or(epochs.of(self.base));
+        let last = epochs.of(self.end().back(1).min(source.head()));
         // At depth `seals` an epoch leaves only a few hashes behind, so a window can be long.
         let per_thread = if options.depth == Depth::Seals { 16 } else { 2 };
         let window = per_thread * rayon::current_num_threads();
@@ -380,7 +393,7 @@ impl Audit<'_> {
 
 /// Passes over one where the headers keep the committee. If they lie, their epoch fails its check.
 fn follow_handovers(source: &dyn Source, schedule: &mut Schedule) -> Option<BadHandover> {
-    source.handovers().find_map(|(first_height, handover)| {
+    source.handovers_after(schedule.newest().number).find_map(|(first_height, handover)| {
         let number = schedule.newest().number + 1;
         let named = first_height.map_or(Ok(None), |first| source.named_committee(first));
         let fault = named.and_then(|named| {

@@ -25,6 +25,12 @@ pub trait Source: Sync {
     /// A height in the last epoch that it claims, or 0 if it claims no block.
     fn head(&self) -> Height;
 
+    /// Waits for a later head, and says whether there may be one. A source that is followed so
+    /// keeps its head at the end of an epoch, until the last time.
+    fn await_more(&self) -> bool {
+        false
+    }
+
     /// Whether it is a node that cannot tell if the chain has later blocks.
     fn may_be_behind(&self) -> bool {
         false
@@ -41,6 +47,14 @@ pub trait Source: Sync {
     /// The changes of committee. A fault comes with the first height that it touches, if known.
     fn handovers(&self)
     -> Box<dyn Iterator<Item = (Option<Height>, Result<Handover, Fault>)> + '_>;
+
+    /// Those after the committee `number`.
+    fn handovers_after(
+        &self,
+        number: u32,
+    ) -> Box<dyn Iterator<Item = (Option<Height>, Result<Handover, Fault>)> + '_> {
+        Box::new(self.handovers().skip(number as usize))
+    }
 
     /// The committee that its headers name for the epoch that starts at this height. Only a source
     /// that may hold handovers of lost blocks need tell.

@@ -6,6 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use keyturn_chain::{AccountKind, Order};
 use keyturn_crypto::Suite;
+use rayon::prelude::*;
 
 use super::block_on;
 use crate::destination::Destination;
@@ -176,8 +177,18 @@ async fn show_progress(live: Monitor) {
 
 fn write_history(to: &Destination, rows: &[Row]) -> Result<()> {
     let mut file = BufWriter::new(to.start()?);
-    for row in rows {
-        to.blame(writeln!(file, "{}", serde_json::to_string(row)?))?;
+    let lines = |rows: &[Row]| {
+        rows.iter().try_fold(Vec::new(), |mut text, row| {
+            serde_json::to_writer(&mut text, row)?;
+            text.push(b'\n');
+            serde_json::Result::Ok(text)
+        })
+    };
+    // On one core, a fast run's history takes a tenth as long to write as the run took.
+    for piece in rows.chunks(1 << 18) {
+        for text in piece.par_chunks(1 << 12).map(lines).collect::<Vec<_>>() {
+            to.blame(file.write_all(&text?))?;
+        }
     }
     to.blame(file.into_inner().map_err(|error| error.into_error()))?.finish()
 }

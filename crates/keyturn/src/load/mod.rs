@@ -19,7 +19,7 @@ use keyturn_crypto::{Rule, Suite};
 pub use self::gateways::{Endpoint, Endpoints};
 pub use self::monitor::Monitor;
 pub use self::plan::{Plan, Step};
-pub use self::record::{Fate, Resends, Row, Summary, nearest_rank};
+pub use self::record::{Fate, Resends, Row, Summary, Timed, Timing, nearest_rank};
 use self::signing::Signing;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::files;

@@ -10,7 +10,17 @@ use super::pile::Pile;
 
 const WINDOW_MS: f64 = 10_000.0;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    borsh::BorshSerialize,
+    borsh::BorshDeserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Fate {
     Settled,
@@ -73,16 +83,36 @@ pub struct Resends {
     pub answered: u64,
 }
 
-impl Row {
+/// The fields of a [`Row`] from which waits and counts follow.
+#[derive(Debug, Clone, Copy)]
+pub struct Timing {
+    pub due_ms: f64,
+    pub done_ms: Option<f64>,
+    pub outcome: Fate,
+    pub height: Option<Height>,
+}
+
+/// A row, or what is kept of one.
+pub trait Timed: Sync {
+    fn timing(&self) -> Timing;
+
     /// Infinite if no receipt came.
-    pub fn wait_ms(&self) -> f64 {
-        self.done_ms.map_or(f64::INFINITY, |done| done - self.due_ms)
+    fn wait_ms(&self) -> f64 {
+        let Timing { due_ms, done_ms, .. } = self.timing();
+        done_ms.map_or(f64::INFINITY, |done| done - due_ms)
+    }
+}
+
+impl Timed for Row {
+    fn timing(&self) -> Timing {
+        let Self { due_ms, done_ms, outcome, height, .. } = *self;
+        Timing { due_ms, done_ms, outcome, height }
     }
 }
 
 impl Summary {
     /// The counts and waits of `rows`.
-    pub fn of(rows: &[Row]) -> Self {
+    pub fn of(rows: &[impl Timed]) -> Self {
         let mut tally = Tally::default();
         rows.iter().for_each(|row| tally.add(row));
         Self { offered: rows.len() as u64, ..tally.summarize() }
@@ -100,8 +130,9 @@ pub(super) struct Tally {
 }
 
 impl Tally {
-    pub fn add(&mut self, row: &Row) {
-        *match row.outcome {
+    pub fn add(&mut self, row: &impl Timed) {
+        let Timing { due_ms, outcome, .. } = row.timing();
+        *match outcome {
             Fate::Settled => &mut self.summary.settled,
             Fate::Rejected => &mut self.summary.rejected,
             Fate::Busy => &mut self.summary.busy,
@@ -109,7 +140,7 @@ impl Tally {
             Fate::Unanswered => &mut self.summary.unanswered,
         } += 1;
         let wait = row.wait_ms();
-        self.windows.entry((row.due_ms / WINDOW_MS) as u64).or_default().push(wait);
+        self.windows.entry((due_ms / WINDOW_MS) as u64).or_default().push(wait);
         self.recent.push(wait);
     }
 

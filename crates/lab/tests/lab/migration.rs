@@ -67,21 +67,27 @@ fn the_chain_has_every_answer_of_two_dated_gateways_through_both_migrations() {
 struct Apart(tempfile::TempDir);
 
 impl Apart {
-    /// Takes all steps of a run with one wave, and gives its report.
-    fn run(options: &str) -> (Self, serde_json::Value) {
+    /// Prepares a run with one wave.
+    fn prepare(validators: &str, options: &str) -> Self {
         let apart = Self(tempfile::tempdir().unwrap());
         let file = |name: &str| apart.0.path().join(name);
-        fs::write(file("validators"), "127.0.0.1\n127.0.0.2\n127.0.0.3\n127.0.0.4\n").unwrap();
+        fs::write(file("validators"), validators).unwrap();
         fs::write(file("clients"), "127.0.0.5\n127.0.0.6\n").unwrap();
         std::os::unix::fs::symlink(Path::new(LAB).parent().unwrap(), file("programs")).unwrap();
         let prepare = format!(
             "prepare --dir run --validators validators --clients clients --programs programs --seed 1 \
          --base-port {} --suite lattice --accounts 20 --rate 20 --seconds 8 \
          --waves 1 --first-wave 2 --down-for 3 {options} --migrate-at",
-            free_ports(12).unwrap()
+            free_ports(13).unwrap()
         );
         let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/run-apart.py");
         apart.script(script, &prepare).unwrap();
+        apart
+    }
+
+    /// Takes all steps of such a run, and gives its report.
+    fn run(options: &str) -> (Self, serde_json::Value) {
+        let apart = Self::prepare("127.0.0.1\n127.0.0.2\n127.0.0.3\n127.0.0.4\n", options);
         apart.on_all("start").unwrap();
         let at = UNIX_EPOCH.elapsed().unwrap().as_secs() + 30;
         apart.on_all(&format!("play --at {at}")).unwrap();
@@ -135,4 +141,28 @@ fn the_script_for_separate_machines_tells_where_the_time_of_gateways_goes() {
     let most = |figure: &str| report["gateways"][figure]["most"].as_f64().expect(figure);
     assert!(most("ms:network") > 0.0 && most("ms:gateway") > 0.0);
     assert!(most("payments a bulk") > 0.0);
+}
+
+#[test]
+fn a_queued_run_follows_one_that_failed_and_its_report_tells_where_the_time_went() {
+    // One host has two validators, and another only judges.
+    let validators = "127.0.0.1 127.0.0.2 127.0.0.3 127.0.0.3";
+    let apart = Apart::prepare(validators, "--judge 127.0.0.4 --block-ms 250 --link");
+    let failure = apart.on_all("run --name bad --tuning unknown=1").unwrap_err();
+    assert!(failure.contains("unknown field `unknown`"), "{failure}");
+    let said = apart.on_all("run --name good --tuning ticks=2").unwrap();
+    assert!(said.contains(r#""settled": 160"#) && said.contains(r#""audit": true"#), "{said}");
+    assert_eq!(fs::read_dir(apart.0.path().join("data/3")).unwrap().count(), 0);
+
+    let report = |options| apart.script("run/run-apart.py", &format!("report results {options}"));
+    assert!(report("").unwrap_err().contains("there is no verdict of bad"));
+    let figures: serde_json::Value = serde_json::from_str(&report("--name good").unwrap()).unwrap();
+    assert_eq!(
+        (&figures["tuning"], &figures["waves"][0]["went_down"]),
+        (&"ticks=2".into(), &1.into())
+    );
+    assert_eq!(figures["audit"]["transfers_checked"], 180);
+    assert!(figures["waves"][0]["returning_over_down"].is_f64(), "{figures}");
+    let tables = report("--name good --where").unwrap();
+    assert!(tables.contains("| Has stored the block | ") && tables.contains("| 4 of "), "{tables}");
 }

@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime};
 
 use keyturn::commands::block_on;
 use keyturn::failure::{Result, USAGE, failure};
-use keyturn::load::{Load, Row, Summary, nearest_rank};
+use keyturn::load::{Load, Row, Summary, Timed, nearest_rank};
 use keyturn::localnet::{Localnet, Owned};
 use keyturn::output::{Report, progress};
 use keyturn::test_accounts::TestAccounts;

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 
-use keyturn::load::{Fate, Row, Summary, nearest_rank};
+use keyturn::load::{Summary, Timed, nearest_rank};
 use serde::Serialize;
 
 /// A rate holds if the p99 wait is under this.
@@ -27,33 +27,68 @@ pub struct Stretch {
     /// From this far into the stretch on, the p99 of each second was under the limit. `None` if
     /// that of the last one was not.
     pub recovery_s: Option<u64>,
+    /// From the start of the stretch until the last receipt of a row that was due before it.
+    pub backlog_s: f64,
+}
+
+/// The rows of a run, of which many stretches are wanted.
+pub struct Stretches<'a, R> {
+    rows: &'a [R],
+    seconds: Vec<Second>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Second {
+    /// Those that came in it.
+    receipts: usize,
+    /// Of the rows that were due in it.
+    last_receipt_ms: f64,
+}
+
+impl<'a, R: Timed> Stretches<'a, R> {
+    /// `rows` are in order of due time.
+    pub fn new(rows: &'a [R]) -> Self {
+        let mut seconds = Vec::new();
+        for row in rows.iter().map(R::timing) {
+            let Some(done_ms) = row.done_ms else { continue };
+            let [due, done] = [row.due_ms, done_ms].map(|ms| (ms / 1e3) as usize);
+            seconds.resize(seconds.len().max(due.max(done) + 1), Second::default());
+            seconds[done].receipts += 1;
+            seconds[due].last_receipt_ms = done_ms.max(seconds[due].last_receipt_ms);
+        }
+        Self { rows, seconds }
+    }
+
+    pub fn of(&self, seconds: Range<u64>) -> Stretch {
+        let length = seconds.end - seconds.start;
+        let per_s = |count: usize| (count as f64 / length as f64).round();
+        let within = self.seconds.iter().take(seconds.end as usize).skip(seconds.start as usize);
+        let earlier = self.seconds.iter().take(seconds.start as usize);
+        let cleared_s = earlier.map(|it| it.last_receipt_ms.round() / 1e3).fold(0.0, f64::max);
+        let rows = due_in(self.rows, seconds.clone());
+        let all = Summary::of(rows);
+        let mut answered = waits(rows);
+        answered.retain(|wait| wait.is_finite());
+        Stretch {
+            offered_per_s: per_s(rows.len()),
+            receipts_per_s: per_s(within.map(|second| second.receipts).sum()),
+            busy: all.busy as usize,
+            unanswered: (all.unanswered + all.refused) as usize,
+            p50_ms: all.p50_ms,
+            p99_ms: all.p99_ms,
+            worst_10s_p99_ms: all.worst_10s_p99_ms,
+            max_ms: all.max_ms,
+            answered_p99_ms: nearest_rank(&mut answered, 99),
+            backlog_s: ((cleared_s - seconds.start as f64).max(0.0) * 1e3).round() / 1e3,
+            recovery_s: recovery_s(rows, seconds),
+        }
+    }
 }
 
 impl Stretch {
     /// `rows` are in order of due time.
-    pub fn of(rows: &[Row], seconds: Range<u64>) -> Self {
-        let span = seconds.start as f64 * 1e3..seconds.end as f64 * 1e3;
-        let per_s = |count: usize| (count as f64 * 1e3 / (span.end - span.start)).round();
-        let receipts = rows.iter().filter_map(|row| row.done_ms).filter(|at| span.contains(at));
-        let recovery_s = recovery_s(rows, seconds.clone());
-        let rows = due_in(rows, seconds);
-        let count = |fate| rows.iter().filter(|row| row.outcome == fate).count();
-        let mut waits = waits(rows);
-        let (p50_ms, p99_ms) = (nearest_rank(&mut waits, 50), nearest_rank(&mut waits, 99));
-        let Summary { worst_10s_p99_ms, max_ms, .. } = Summary::of(rows);
-        waits.retain(|wait| wait.is_finite());
-        Self {
-            offered_per_s: per_s(rows.len()),
-            receipts_per_s: per_s(receipts.count()),
-            busy: count(Fate::Busy),
-            unanswered: count(Fate::Unanswered) + count(Fate::Refused),
-            p50_ms,
-            p99_ms,
-            worst_10s_p99_ms,
-            max_ms,
-            answered_p99_ms: nearest_rank(&mut waits, 99),
-            recovery_s,
-        }
+    pub fn of(rows: &[impl Timed], seconds: Range<u64>) -> Self {
+        Stretches::new(rows).of(seconds)
     }
 
     pub fn holds(&self) -> bool {
@@ -61,7 +96,7 @@ impl Stretch {
     }
 }
 
-fn recovery_s(rows: &[Row], seconds: Range<u64>) -> Option<u64> {
+fn recovery_s(rows: &[impl Timed], seconds: Range<u64>) -> Option<u64> {
     let p99 = |second: u64| nearest_rank(&mut waits(due_in(rows, second..second + 1)), 99);
     let quick = seconds.clone().rev().take_while(|&second| is_quick(p99(second)));
     quick.last().map(|first| first - seconds.start)
@@ -71,13 +106,13 @@ fn is_quick(p99_ms: Option<f64>) -> bool {
     p99_ms.is_some_and(|p99_ms| p99_ms < LIMIT_MS)
 }
 
-fn due_in(rows: &[Row], seconds: Range<u64>) -> &[Row] {
-    let place = |second: u64| rows.partition_point(|row| row.due_ms < second as f64 * 1e3);
+fn due_in<R: Timed>(rows: &[R], seconds: Range<u64>) -> &[R] {
+    let place = |second: u64| rows.partition_point(|row| row.timing().due_ms < second as f64 * 1e3);
     &rows[place(seconds.start)..place(seconds.end)]
 }
 
-fn waits(rows: &[Row]) -> Vec<f64> {
-    rows.iter().map(Row::wait_ms).collect()
+fn waits(rows: &[impl Timed]) -> Vec<f64> {
+    rows.iter().map(Timed::wait_ms).collect()
 }
 
 impl fmt::Display for Stretch {
@@ -95,6 +130,8 @@ impl fmt::Display for Stretch {
 
 #[cfg(test)]
 mod tests {
+    use keyturn::load::{Fate, Row};
+
     use super::*;
 
     /// One row a second. One with no wait heard only "busy".
@@ -114,6 +151,13 @@ mod tests {
         let rows = rows(&[None, Some(600.0), Some(1600.0), Some(600.0), Some(600.0), None]);
         assert_eq!(recovery_s(&rows, 1..5), Some(2));
         assert_eq!(recovery_s(&rows, 1..6), None);
+    }
+
+    #[test]
+    fn a_backlog_is_gone_with_the_last_receipt_of_an_earlier_row() {
+        let rows = rows(&[Some(4500.0), Some(600.0), Some(600.0), Some(600.0)]);
+        let after = Stretch::of(&rows, 2..4);
+        assert_eq!((after.backlog_s, after.receipts_per_s, after.recovery_s), (2.5, 1.0, Some(0)));
     }
 
     #[test]

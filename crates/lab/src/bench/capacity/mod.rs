@@ -19,11 +19,12 @@ use keyturn_crypto::{ProtocolVersion, Suite};
 use serde::Serialize;
 
 pub use self::cores::Cores;
-pub use self::figures::Stretch;
+pub use self::figures::{Stretch, Stretches};
 use self::phases::{Climb, Hold, Overload, Phases, Storm};
-use super::migration::clients::{Record, Traffic};
+use super::migration::clients::Traffic;
 use super::migration::disk::DiskNeed;
 use super::migration::gateways::Gateways;
+use super::migration::record::Record;
 use super::migration::testbed::Testbed;
 use super::migration::topology::Topology;
 use super::migration::verdict::Verdict;
@@ -137,9 +138,9 @@ impl Args {
         let measured = block_on(interruptible(self.drive(&localnet, &mut phases)))?;
 
         progress("Auditing from genesis");
-        let Record { rows, summary } = Record::merge(phases.records);
+        let mut record = Record::merge(phases.records);
         let url = &localnet.network.validators[0].api;
-        let verdict = Verdict::reach(&localnet.genesis()?, url, Depth::Transfers, &rows, summary)?;
+        let verdict = Verdict::reach(&localnet.genesis()?, url, Depth::Transfers, &mut record)?;
         let is_ok = verdict.is_ok();
         let figures = Figures { seed, measured, verdict, relay: testbed.finish()? };
         Ok(Report::new(&figures, serde_json::to_string_pretty(&figures)?).ok_if(is_ok))

@@ -12,8 +12,9 @@ use serde::Serialize;
 use tokio::time::sleep;
 
 use super::figures::Stretch;
-use crate::bench::migration::clients::{Record, Traffic};
+use crate::bench::migration::clients::Traffic;
 use crate::bench::migration::meter::{self, Usage};
+use crate::bench::migration::record::Record;
 
 /// Each step of the climb, and how much higher it is than the one before.
 const CLIMB_SECONDS: u64 = 8;
@@ -154,7 +155,7 @@ impl<'a> Phases<'a> {
         for cause in outcome.warning.iter().chain(&outcome.first_bad) {
             progress(format_args!("warning: {cause}"));
         }
-        self.records.push(Record { rows: outcome.rows, summary: outcome.summary.clone() });
+        self.records.push(Record::of(&outcome.rows, outcome.summary.clone()));
         outcome.summary
     }
 }

@@ -1,34 +1,27 @@
 //! The steps of a migration run on separate machines, which something else starts and stops.
 
-use std::fs::File;
-use std::io::BufReader;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Context;
 use keyturn::commands::block_on;
-use keyturn::failure::{BAD_INPUT, Result, USAGE, failure};
-use keyturn::files;
+use keyturn::failure::{BAD_INPUT, Result, failure};
 use keyturn::load::Plan;
 use keyturn::localnet::Localnet;
 use keyturn::operator::OperatorClient;
 use keyturn::output::Report;
 use keyturn::timeout::{Timeout, seconds};
-use keyturn_audit::Depth;
 use keyturn_crypto::Scheme;
 use serde::Serialize;
 use tokio::time::Instant;
 
-use super::clients::{Record, Traffic};
+use super::clients::Traffic;
 use super::laggards::Laggards;
 use super::meter::Usage;
 use super::operators::{Intent, MIGRATIONS, Timetable};
-use super::scenario::{Phases, Scenario};
+use super::record::Record;
+use super::scenario::Scenario;
 use super::topology::Topology;
-use super::verdict::Verdict;
-use super::waves::Wave;
-use super::{meter, plot};
-use crate::bench::capacity::Stretch;
+use super::{judge, meter};
 use crate::bench::table;
 
 #[derive(Debug, clap::Subcommand)]
@@ -79,28 +72,17 @@ pub enum Command {
         #[arg(long, value_name = "INDEX", value_delimiter = ',', requires = "migrate_at")]
         laggards: Vec<usize>,
     },
-    /// Merges the records of several `load` runs, holds them against the chain, and audits it.
-    Judge {
+    /// Packs the record of one `load` into a tenth of its bytes, for the judge.
+    Pack {
+        /// What `load --json` printed
+        summary: PathBuf,
+        /// Its `--history`
+        history: PathBuf,
         #[arg(long, value_name = "FILE")]
-        genesis: PathBuf,
-        #[arg(long, value_name = "URL")]
-        node: String,
-        /// What one `load --json` printed, and its `--history`
-        #[arg(long, num_args = 2, value_names = ["SUMMARY", "HISTORY"], required = true)]
-        load: Vec<PathBuf>,
-        /// Draw the wait over the run into this SVG file
-        #[arg(long, value_name = "FILE")]
-        plot: Option<PathBuf>,
-        /// A JSON list of the waves to mark on it, as `bench migration` prints them
-        #[arg(long, value_name = "FILE", requires = "plot")]
-        waves: Option<PathBuf>,
-        /// Also give the figures of each stretch between these seconds of the run
-        #[arg(long, value_name = "S", value_delimiter = ',')]
-        stretches: Vec<u64>,
-        /// Also give the figures before, during and after a fault between these seconds
-        #[arg(long, num_args = 2, value_names = ["FROM", "UNTIL"])]
-        fault: Vec<u64>,
+        out: PathBuf,
     },
+    /// Merges the records of several `load` runs, holds them against the chain, and audits it.
+    Judge(judge::Args),
 }
 
 impl Command {
@@ -144,48 +126,14 @@ impl Command {
                 };
                 table(&block_on(operate(&Localnet::open(&dir)?, intent, seconds))?)
             }
-            Self::Judge { genesis, node, load, plot, waves, stretches, fault } => {
-                if ![&stretches, &fault].iter().all(|list| list.is_sorted_by(|a, b| a < b)) {
-                    return Err(failure(USAGE, "the seconds of --stretches and --fault must rise"));
-                }
-                let records = load.chunks(2).map(|pair| read_record(&pair[0], &pair[1]));
-                let Record { mut rows, summary } = Record::merge(records.collect::<Result<_>>()?);
-                let verdict = Verdict::reach(
-                    &files::read_genesis(&genesis)?,
-                    &node,
-                    Depth::Transfers,
-                    &rows,
-                    summary,
-                )?;
-                if let Some(path) = plot {
-                    let waves = waves.map(|file| files::read_json::<Vec<Wave>>(&file, "waves"));
-                    plot::draw(
-                        &path,
-                        &rows,
-                        &verdict.audit.eras,
-                        &waves.transpose()?.unwrap_or_default(),
-                    )?;
-                }
-                rows.sort_by(|a, b| a.due_ms.total_cmp(&b.due_ms));
-                let spans = stretches.windows(2).map(|pair| pair[0]..pair[1]);
-                let stretches = spans.map(|seconds| Stretch::of(&rows, seconds)).collect();
-                let phases =
-                    fault.first_chunk().map(|&[from, until]| Phases::of(&rows, from..until));
-                let is_ok = verdict.is_ok();
-                Ok(table(&Judged { verdict, stretches, phases })?.ok_if(is_ok))
+            Self::Pack { summary, history, out } => {
+                let record = Record::of_load(&summary, &history)?;
+                record.write(&out)?;
+                table(&serde_json::json!({"rows": record.rows.len()}))
             }
+            Self::Judge(args) => args.run(),
         }
     }
-}
-
-#[derive(Serialize)]
-struct Judged {
-    #[serde(flatten)]
-    verdict: Verdict,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    stretches: Vec<Stretch>,
-    #[serde(flatten)]
-    phases: Option<Phases>,
 }
 
 #[derive(Serialize)]
@@ -224,12 +172,4 @@ fn require_lattice_keys(localnet: &Localnet, absent: &[usize]) -> Result<()> {
         }
     }
     Ok(())
-}
-
-fn read_record(summary: &Path, history: &Path) -> Result<Record> {
-    let summary = files::read_json(summary, "a load's summary")?;
-    let context = || format!("cannot read {}", history.display());
-    let file = BufReader::new(File::open(history).with_context(context)?);
-    let rows = serde_json::Deserializer::from_reader(file).into_iter();
-    Ok(Record { rows: rows.collect::<serde_json::Result<_>>().with_context(context)?, summary })
 }

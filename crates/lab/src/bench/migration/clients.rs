@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use keyturn::failure::Result;
-use keyturn::load::{Endpoint, Load, Monitor, Outcome, Plan, Row, Summary};
+use keyturn::load::{Endpoint, Load, Monitor, Outcome, Plan};
 use keyturn::localnet::Localnet;
 use keyturn_chain::{AccountKind, Order};
 use keyturn_crypto::{ProtocolVersion, Rule, Suite};
@@ -13,6 +13,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
+use super::record::Record;
 use super::testbed::Testbed;
 use super::topology::{REGIONS, Topology};
 
@@ -58,12 +59,6 @@ impl Traffic {
             ..load
         })
     }
-}
-
-/// What clients saw.
-pub struct Record {
-    pub rows: Vec<Row>,
-    pub summary: Summary,
 }
 
 /// Loads under way.
@@ -116,35 +111,8 @@ impl Sending {
     pub async fn record(self) -> Result<Record> {
         let record = async |outcome: oneshot::Receiver<Result<Outcome>>| {
             let Outcome { rows, summary, .. } = outcome.await??;
-            anyhow::Ok(Record { rows, summary })
+            anyhow::Ok(Record::of(&rows, summary))
         };
         Ok(Record::merge(try_join_all(self.outcomes.into_iter().map(record)).await?))
-    }
-}
-
-impl Record {
-    /// All rows on the clock of the run that began first.
-    pub fn merge(records: Vec<Self>) -> Self {
-        let started_ms = records.iter().map(|run| run.summary.started_ms).min().unwrap_or_default();
-        let (mut rows, mut runs) = (Vec::new(), Vec::new());
-        for record in records {
-            let shift = (record.summary.started_ms - started_ms) as f64;
-            rows.extend(record.rows.into_iter().map(|row| Row {
-                due_ms: row.due_ms + shift,
-                done_ms: row.done_ms.map(|done| done + shift),
-                ..row
-            }));
-            runs.push(record.summary);
-        }
-        let summary = Summary {
-            max_commit_gap_ms: runs.iter().filter_map(|run| run.max_commit_gap_ms).reduce(f64::max),
-            max_send_lag_ms: runs.iter().map(|run| run.max_send_lag_ms).fold(0.0, f64::max),
-            resent: runs.iter().map(|run| run.resent).sum(),
-            copied: runs.iter().map(|run| run.copied).sum(),
-            bad_receipts: runs.iter().map(|run| run.bad_receipts).sum(),
-            started_ms,
-            ..Summary::of(&rows)
-        };
-        Self { rows, summary }
     }
 }

@@ -1,13 +1,17 @@
 //! The migration run: load through both migrations, while waves of operators restart.
 
 pub mod apart;
+mod books;
 pub(super) mod clients;
 pub(super) mod disk;
 pub(super) mod gateways;
+mod judge;
 mod laggards;
 pub(super) mod meter;
+mod nodes;
 mod operators;
 mod plot;
+pub(super) mod record;
 mod scenario;
 mod slow_disk;
 pub(super) mod testbed;
@@ -30,12 +34,13 @@ use keyturn_node::home::Retention;
 use serde::Serialize;
 use tokio::task::spawn_blocking;
 
-use self::clients::{Clients, Record, Traffic};
+use self::clients::{Clients, Traffic};
 use self::disk::{DiskNeed, PRUNED_WINDOW_BLOCKS};
 use self::gateways::Gateways;
 use self::laggards::Laggards;
 use self::meter::Usage;
 use self::operators::{Intent, MIGRATIONS, Timetable};
+use self::record::Record;
 use self::scenario::{Harm, Phases, Scenario};
 use self::testbed::Testbed;
 use self::topology::Topology;
@@ -160,7 +165,7 @@ impl Args {
             testbed.start(&localnet, &localnet.all())?;
             localnet.wait_until_voting(&localnet.all()).await?;
             let (mut record, course) = self.drive(&testbed, &localnet, &topology, seed).await?;
-            record.rows.sort_by(|a, b| a.due_ms.total_cmp(&b.due_ms));
+            record.sort_by_due_time();
             let phases =
                 self.scenario.map(|_| Phases::of(&record.rows, Scenario::span(self.seconds)));
 
@@ -279,15 +284,15 @@ impl Args {
         &self,
         localnet: &Localnet,
         topology: &Topology,
-        Record { rows, summary }: Record,
+        mut record: Record,
         waves: Vec<Wave>,
     ) -> Result<Verdict> {
         let url = localnet.network.validators[topology.witness()].api.clone();
         let (genesis, plot, depth) = (localnet.genesis()?, self.plot.clone(), self.audit_depth);
         let judge = move || {
-            let verdict = Verdict::reach(&genesis, &url, depth, &rows, summary)?;
+            let verdict = Verdict::reach(&genesis, &url, depth, &mut record)?;
             if let Some(path) = plot {
-                plot::draw(&path, &rows, &verdict.audit.eras, &waves)?;
+                plot::draw(&path, &record.rows, &verdict.audit.eras, &waves)?;
             }
             Ok(verdict)
         };

@@ -1,29 +1,30 @@
 //! A picture of the wait over one run.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 
 use keyturn::failure::Result;
-use keyturn::load::{Row, nearest_rank};
+use keyturn::load::{Timed, nearest_rank};
 use keyturn_chain::Era;
 use plotters::prelude::*;
+use rayon::iter::ParallelIterator;
+use rayon::slice::ParallelSlice;
 
+use super::record::Seen;
 use super::verdict::first_receipts;
 use super::waves::Wave;
 
 const WINDOW_S: f64 = 2.0;
 
 /// Writes an SVG of the median and p99 wait in each two seconds, with activations and waves.
-pub fn draw(path: &Path, rows: &[Row], eras: &[Era], waves: &[Wave]) -> Result<()> {
-    let mut windows = BTreeMap::<u64, Vec<f64>>::new();
-    for row in rows {
-        windows.entry((row.due_ms / 1e3 / WINDOW_S) as u64).or_default().push(row.wait_ms());
-    }
-    let mut line = |percent| -> Vec<_> {
-        let point = |(window, waits): (&u64, &mut Vec<f64>)| {
-            Some(((*window as f64 + 0.5) * WINDOW_S, nearest_rank(waits, percent)?))
+/// `rows` are in order of due time.
+pub fn draw(path: &Path, rows: &[Seen], eras: &[Era], waves: &[Wave]) -> Result<()> {
+    let window = |row: &Seen| (row.timing().due_ms / 1e3 / WINDOW_S).floor();
+    let line = |percent| -> Vec<_> {
+        let point = |rows: &[Seen]| {
+            let mut waits = Vec::from_iter(rows.iter().map(Seen::wait_ms));
+            Some(((window(&rows[0]) + 0.5) * WINDOW_S, nearest_rank(&mut waits, percent)?))
         };
-        windows.iter_mut().filter_map(point).collect()
+        rows.par_chunk_by(|a, b| window(a) == window(b)).filter_map(point).collect()
     };
     let (median, p99) = (line(50), line(99));
     let top = p99.iter().map(|&(_, wait)| wait * 1.15).fold(1300.0, f64::max);

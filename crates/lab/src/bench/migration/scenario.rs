@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use keyturn::failure::Result;
-use keyturn::load::{Plan, Row};
+use keyturn::load::{Plan, Timed};
 use keyturn::localnet::Localnet;
 use keyturn::output::progress;
 use serde::Serialize;
@@ -116,8 +116,9 @@ impl Scenario {
 
 impl Phases {
     /// `rows` are in order of due time.
-    pub fn of(rows: &[Row], fault_s: Range<u64>) -> Self {
-        let end = rows.last().map_or(0, |row| (row.due_ms / 1e3).ceil() as u64).max(fault_s.end);
+    pub fn of(rows: &[impl Timed], fault_s: Range<u64>) -> Self {
+        let end =
+            rows.last().map_or(0, |row| (row.timing().due_ms / 1e3).ceil() as u64).max(fault_s.end);
         Self {
             before: Stretch::of(rows, 0..fault_s.start),
             during: Stretch::of(rows, fault_s.clone()),
