@@ -16,6 +16,7 @@ use keyturn_crypto::Suite;
 use serde::Serialize;
 use tokio::time::sleep;
 
+use super::migration::clients::Traffic;
 use super::migration::testbed::Testbed;
 use super::migration::topology::Topology;
 use super::regions::Links;
@@ -31,10 +32,13 @@ pub struct Args {
     #[arg(long)]
     hybrid: bool,
     /// Start the validator again with this program, such as another build or a script that pins it
-    /// to a core [default: the `keyturn` beside this one]
+    /// to a core [default: the one that it ran before]
     #[arg(long, value_name = "FILE")]
     keyturn: Option<PathBuf>,
-    /// The load between the last activation and the kill
+    /// The program of every validator until then, such as an earlier release
+    #[arg(long, value_name = "FILE")]
+    first_keyturn: Option<PathBuf>,
+    /// The load before the kill
     #[arg(long, value_name = "S", default_value_t = 10)]
     warm_seconds: u64,
     #[arg(long, value_name = "S", default_value_t = 40)]
@@ -44,13 +48,15 @@ pub struct Args {
     backfill: bool,
     /// Transfers a second
     #[arg(long, value_name = "R", default_value_t = 3000)]
-    #[arg(value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     rate: u32,
     #[arg(long, value_name = "K", default_value_t = 0)]
     seed: u64,
     /// Where to make the temporary directory [default: the system's]
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
+    #[command(flatten)]
+    traffic: Traffic,
     #[command(flatten)]
     network: Init,
     #[command(flatten)]
@@ -67,6 +73,8 @@ struct Rejoining {
     voting_seconds: f64,
     /// The processor time of all its threads until it votes.
     cpu_seconds: f64,
+    /// What its peers have sent it until then.
+    received_mb: u64,
     backfill_seconds: Option<f64>,
     peak_rss_mb: u64,
     /// The most of any validator that stayed up.
@@ -89,12 +97,18 @@ impl Args {
             Testbed::set(self.links, &Topology::draw(self.network.validators.unwrap_or(4), 0)?)?;
         let hosts = testbed.hosts(dir.path())?.or_else(|| self.network.hosts.clone());
         let localnet = Localnet::init(dir.path(), &Init { hosts, ..self.network.clone() })?;
-        let localnet = Owned(Localnet { timeout: Duration::from_secs(600), ..localnet });
+        let binary = self.first_keyturn.clone().unwrap_or_else(|| localnet.binary.clone());
+        let localnet = Owned(Localnet { timeout: Duration::from_secs(600), binary, ..localnet });
         block_on(async {
             testbed.start(&localnet, &localnet.all())?;
             localnet.wait_until_voting(&localnet.all()).await?;
+            for suite in [Suite::HYBRID].into_iter().chain((!self.hybrid).then_some(Suite::LATTICE))
+            {
+                let height = localnet.migrate(suite, Terms::default()).await?;
+                progress(format_args!("{suite} from height {height}"));
+            }
             let plan = background::plan(self.rate, self.seed);
-            let load = Load { keep_rows: false, ..Load::new(&localnet.network_file(), plan)? };
+            let load = Load { keep_rows: false, ..self.traffic.load(&localnet, plan, &[])? };
             let (rejoining, outcome) =
                 background::beside(load, self.rejoin(&testbed, &localnet)).await?;
             table(&Figures { rejoining, load: outcome.summary })
@@ -102,10 +116,6 @@ impl Args {
     }
 
     async fn rejoin(&self, testbed: &Testbed, localnet: &Localnet) -> Result<Rejoining> {
-        for suite in [Suite::HYBRID].into_iter().chain((!self.hybrid).then_some(Suite::LATTICE)) {
-            let height = localnet.migrate(suite, Terms::default()).await?;
-            progress(format_args!("{suite} from height {height}"));
-        }
         sleep(Duration::from_secs(self.warm_seconds)).await;
         let mut others = localnet.all();
         let index = others.pop().expect("a network has validators");
@@ -125,7 +135,7 @@ impl Args {
             started.until("got a state", |now| now.height > Height::GENESIS).await?;
         let (voting_seconds, voting) = started.until("voted", |now| now.voting).await?;
         let api = &localnet.network.validators[index].api;
-        let cpu_seconds = Reading::take(&Reading::client()?, api).await?.get("cpu_seconds_total");
+        let reading = Reading::take(&Reading::client()?, api).await?;
         let backfill_seconds = match self.backfill {
             true => {
                 Some(started.until("filled in", |now| now.earliest.bodies <= Height(1)).await?.0)
@@ -138,7 +148,8 @@ impl Args {
             votes_at_height: voting.height,
             state_seconds,
             voting_seconds,
-            cpu_seconds,
+            cpu_seconds: reading.get("cpu_seconds_total"),
+            received_mb: (reading.get("p2p_received_bytes_total") / 1e6) as u64,
             backfill_seconds,
             peak_rss_mb: peak_rss_mb(localnet, index).await?,
             others_peak_rss_mb: peaks.into_iter().max(),
