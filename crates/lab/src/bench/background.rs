@@ -8,9 +8,12 @@ use keyturn::load::{Load, Monitor, Outcome, Plan};
 
 /// Longer than any benchmark, which ends the load itself.
 const SECONDS: f64 = 36_000.0;
+/// A plan may have no more.
+const MOST_TRANSFERS: f64 = 1e9;
 
 pub fn plan(rate: u32, seed: u64) -> Plan {
-    Plan::Rate { rate: rate.into(), seconds: SECONDS, seed }
+    let rate = f64::from(rate);
+    Plan::Rate { rate, seconds: SECONDS.min((MOST_TRANSFERS / rate).floor()), seed }
 }
 
 /// Does `work` once the load has had a first receipt, and then stops the load.
