@@ -34,6 +34,8 @@ impl ExecutorShell {
         let (mut patience, mut is_loading) = (Duration::ZERO, true);
         while let Some(queued) = take_all(queue, patience) {
             let bytes = queued.iter().map(|(_, bytes)| bytes).sum();
+            // The answers to what it asks in this turn need the room.
+            self.post.backlog_bytes.fetch_sub(bytes, Relaxed);
             let inputs = queued.into_iter().map(|(input, _)| input).collect();
             let now = clock::now(self.origin);
             let mut route = |output| self.post.batch(|post| wiring::route_output(output, post));
@@ -41,7 +43,6 @@ impl ExecutorShell {
                 self.home.keep_stop(&stop).with_context(|| format!("{stop}. Do not restart it"))?;
                 return Err(stop.into());
             }
-            self.post.backlog_bytes.fetch_sub(bytes, Relaxed);
             self.tell_committees(inbox)?;
             if is_loading && !executor.is_reading_disk() {
                 is_loading = false;

@@ -205,7 +205,8 @@ impl<R: ChainReader + ?Sized> Reading<'_, R> {
             return Ok(archive(height)
                 .filter(suits)
                 .and_then(|it| Some(it.get(offset..)?.to_vec())));
-        } else if self.copies == Copies::Lean {
+        } else if self.copies == Copies::Lean && self.chain.witness_note(height).is_some() {
+            // Any other body goes as it is stored, which spares decoding it.
             let bytes = lean_body(self.chain, height)?.map(|body| encode(&body));
             return Ok(bytes.and_then(|it| Some(it.get(offset..)?.to_vec())));
         } else if offset == 0 {

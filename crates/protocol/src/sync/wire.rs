@@ -223,6 +223,16 @@ impl Ask {
         Some(first..first + count.into())
     }
 
+    /// The byte of a body from which it asks.
+    pub(crate) fn offset(&self) -> u32 {
+        match *self {
+            Self::Bodies { offset, .. }
+            | Self::AnyBodies { offset, .. }
+            | Self::LeanBodies { offset, .. } => offset,
+            _ => 0,
+        }
+    }
+
     pub(crate) fn epochs(&self) -> Option<Range<u64>> {
         let Self::Runs { first, count } = *self else { return None };
         Some(first..first.saturating_add(count.into()))

@@ -276,3 +276,17 @@ fn old_bodies_come_down_to_the_last_that_any_peer_has_kept() {
         node.run_until(|node| node.disk.extent().bodies_from == oldest);
     }
 }
+
+#[test]
+fn the_pieces_of_long_bodies_are_asked_for_ahead() {
+    let mut network = Network::new();
+    let before = network.node.disk.backup();
+    (0..2).for_each(|_| _ = network.commit(Vec::new(), 50_000));
+    let source = &network.node.disk;
+    let pieces = source.body_bytes(Height(2)).unwrap().unwrap().len().div_ceil(2 << 20);
+    assert_eq!(pieces, 4);
+    let mut node = Node::start(&network.genesis, before, Settings::default());
+    (0..2).for_each(|_| node.link(source));
+
+    assert!(node.catch_up_with(source) <= 4 * ROUND_TRIP, "{:?}", node.asked);
+}

@@ -209,7 +209,7 @@ impl Backfill {
         for height in (missing.start.0..missing.end.0).rev().map(Height).take(SLICE_BODIES) {
             let Some(fetched) = bodies.take(height) else { break };
             let peer = fetched.peer;
-            bytes += fetched.bytes.len().max(1);
+            bytes += fetched.bytes().max(1);
             if let Some(lie) = Failure::lie(store(chain, height, fetched))? {
                 bodies.disown(peers, peer, lie);
                 break;
@@ -308,7 +308,7 @@ fn newest_offered(
 }
 
 fn store(chain: &mut Chain, height: Height, fetched: Fetched) -> Result<(), Failure> {
-    chain.add_body(height, &decode(&fetched.bytes)?, fetched.certificate).map(drop)
+    chain.add_body(height, &fetched.decode()?, fetched.certificate).map(drop)
 }
 
 #[cfg(test)]

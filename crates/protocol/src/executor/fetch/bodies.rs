@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use keyturn_chain::control::BlockSettings;
-use keyturn_chain::{Body, Certificate, Genesis, Height, Rejection, Schedule};
+use keyturn_chain::{Body, Certificate, Genesis, Height, Rejection, Schedule, decode};
 
 use super::certificates::Certificates;
 use super::peers::{Peers, Worth};
@@ -13,21 +13,43 @@ use crate::sync::{Ask, Copies, MAX_ITEMS, PIECE_BYTES, Piece};
 
 /// Small requests spread over more peers, whose links each start slowly.
 const REQUEST_BYTES: usize = 512 << 10;
-/// While this much waits, only the few bodies that are needed next are asked for.
-const MAX_WAITING_BYTES: usize = 32 << 20;
-/// Those are one for each of this many peers, since a body comes from one peer, at a limited rate.
-const LONG_BODIES: usize = 4;
-/// While this much waits, only the very next is asked for.
-const MAX_LONG_WAITING_BYTES: usize = 256 << 20;
+/// Bodies are asked for only as far ahead as fits in this. It is what 1 Gbit/s brings in two seconds,
+/// which is how long a new connection can take over a long body.
+const MAX_WAITING_BYTES: usize = 256 << 20;
 /// How far beyond the body that is needed next others are asked for.
 const MAX_AHEAD: usize = 1024;
 
-/// A whole body as a peer sent it. Nothing about it is verified.
+/// What one peer has sent of a body. Nothing about it is verified.
 #[derive(Debug)]
 pub(super) struct Fetched {
     pub peer: Peer,
-    pub bytes: Vec<u8>,
+    /// By number. All but the last are [`PIECE_BYTES`] long.
+    pieces: BTreeMap<usize, Vec<u8>>,
+    /// How many there are, once the last has come.
+    count: Option<usize>,
     pub certificate: Option<Certificate>,
+}
+
+impl Fetched {
+    pub fn bytes(&self) -> usize {
+        self.pieces.values().map(Vec::len).sum()
+    }
+
+    pub fn decode(&self) -> Result<Body, Rejection> {
+        match &Vec::from_iter(self.pieces.values().map(Vec::as_slice))[..] {
+            [only] => decode(only),
+            pieces => decode(&pieces.concat()),
+        }
+    }
+
+    /// The number of the first piece that has yet to come.
+    fn next(&self) -> usize {
+        (0..).zip(self.pieces.keys()).take_while(|(number, held)| number == *held).count()
+    }
+
+    fn is_pruned(&self) -> bool {
+        Body::is_pruned_encoding(&self.pieces[&0])
+    }
 }
 
 #[derive(Debug)]
@@ -39,7 +61,7 @@ pub(super) struct Bodies {
     pub lacking: Certificates,
     whole: BTreeMap<Height, Fetched>,
     /// Pieces cannot be checked one by one, so a body comes from one peer, who can be blamed.
-    begun: BTreeMap<(Height, Peer), Vec<u8>>,
+    begun: BTreeMap<(Height, Peer), Fetched>,
 }
 
 impl Bodies {
@@ -68,26 +90,29 @@ impl Bodies {
         copies: Copies,
         window: usize,
     ) {
-        let waiting = self.whole.values().map(|body| &body.bytes).chain(self.begun.values());
-        let waiting: usize = waiting.map(Vec::len).sum();
-        let room = MAX_WAITING_BYTES.saturating_sub(waiting);
-        let ahead = (self.whole.len() + room / self.usual_bytes).clamp(1, MAX_AHEAD);
-        let most = (REQUEST_BYTES / self.usual_bytes).clamp(1, MAX_ITEMS);
-        let asked: Vec<_> = peers.pending().filter_map(Ask::bodies).collect();
-        let is_wanted = |height: &Height| {
-            !self.whole.contains_key(height) && !asked.iter().any(|asked| asked.contains(height))
-        };
-        // Sent again from its start, a long body would fill the reply, and keep out those after it.
-        let is_begun = |height| self.begun.keys().any(|&(begun, _)| begun == height);
-        let least = match waiting < MAX_LONG_WAITING_BYTES {
-            true => peers.sources().take(LONG_BODIES).count(),
+        let waiting: usize =
+            self.whole.values().chain(self.begun.values()).map(Fetched::bytes).sum();
+        let ahead = match waiting < MAX_WAITING_BYTES {
+            true => (MAX_WAITING_BYTES / self.usual_bytes).clamp(1, MAX_AHEAD),
             false => 1,
         };
-        let ahead = if room == 0 { least } else { ahead.max(least) };
-        let mut wanted = heights.take(ahead).filter(is_wanted).peekable();
-        for _ in asked.len()..window {
-            let Some(mut first) = wanted.next() else { return };
-            if self.resume(peers, first, copies) {
+        // A reply ends with the first long body, and the others would be asked for in vain.
+        let most = if self.begun.is_empty() { REQUEST_BYTES / self.usual_bytes } else { 1 };
+        let most = most.clamp(1, MAX_ITEMS);
+        let mut room = window.saturating_sub(peers.pending().filter_map(Ask::bodies).count());
+        let starts = peers.pending().filter(|ask| ask.offset() == 0);
+        let asked = Vec::from_iter(starts.filter_map(Ask::bodies));
+        let is_asked = |height| asked.iter().any(|asked| asked.contains(&height));
+        // Sent again from its start, a long body would fill the reply, and keep out those after it.
+        let is_begun = |height| self.begun.keys().any(|&(begun, _)| begun == height);
+        let mut wanted = heights.take(ahead).filter(|it| !self.whole.contains_key(it)).peekable();
+        while room > 0
+            && let Some(mut first) = wanted.next()
+        {
+            if let Some(count) = self.resume(peers, first, copies, room) {
+                room -= count;
+                continue;
+            } else if is_asked(first) {
                 continue;
             }
             let mut end = first.next();
@@ -96,7 +121,9 @@ impl Bodies {
             let is_offered = |lower| peers.anyone_suits(&ask(lower, 1), lower);
             while end.since(first) < most as u64
                 && let Some(next) = wanted.next_if(|&next| {
-                    (next == end || (next.next() == first && is_offered(next))) && !is_begun(next)
+                    (next == end || (next.next() == first && is_offered(next)))
+                        && !is_begun(next)
+                        && !is_asked(next)
                 })
             {
                 (first, end) = (first.min(next), end.max(next.next()));
@@ -104,6 +131,7 @@ impl Bodies {
             if !peers.ask(ask(first, end.since(first) as u8), first) {
                 return;
             }
+            room -= 1;
         }
     }
 
@@ -116,30 +144,40 @@ impl Bodies {
         }
     }
 
-    /// Asks for the next piece of a body, and says whether a trusted peer has begun it and still
-    /// holds it.
-    fn resume(&self, peers: &mut Peers, first: Height, copies: Copies) -> bool {
-        let rest = |(&(height, sender), bytes): (&(Height, Peer), &Vec<u8>)| {
+    /// Asks for at most `room` further pieces of a body, and says for how many. `None` if no trusted
+    /// peer has begun it and still holds it.
+    fn resume(
+        &self,
+        peers: &mut Peers,
+        first: Height,
+        copies: Copies,
+        room: usize,
+    ) -> Option<usize> {
+        let begun = self.begun.iter().filter(|((height, _), _)| *height == first);
+        let usable = begun.filter_map(|(_, body)| {
             // The rest must be of the same copy, and one with its signatures is cheaper to cut up.
-            let copies = match (copies, Body::is_pruned_encoding(bytes)) {
+            let copies = match (copies, body.is_pruned()) {
                 (Copies::Lean, false) => Copies::Signed,
                 (Copies::Signed, true) => return None,
                 _ => copies,
             };
-            let ask = self.request(copies, first, 1, bytes.len() as u32);
+            let ask = self.request(copies, first, 1, 0);
             let holds_it =
-                || peers.sources().any(|(peer, it)| peer == sender && it.suits(&ask, first));
-            (height == first && peers.is_trusted(sender) && holds_it()).then_some((
-                bytes.len(),
-                sender,
-                ask,
-            ))
-        };
+                peers.sources().any(|(peer, it)| peer == body.peer && it.suits(&ask, first));
+            (peers.is_trusted(body.peer) && holds_it).then_some((body, copies))
+        });
         // One late piece makes another peer begin the body too, which must not cost all that has come.
-        let furthest = self.begun.iter().filter_map(rest).max_by_key(|(length, ..)| *length);
-        let Some((_, sender, ask)) = furthest else { return false };
-        peers.ask_among(ask, first, |peer| peer == sender);
-        true
+        let (body, copies) = usable.max_by_key(|(body, _)| body.next())?;
+        // No piece tells the body's length. Past the usual one, each that comes is answered by two.
+        let (next, usual) = (body.next(), self.usual_bytes.div_ceil(PIECE_BYTES));
+        let likely = body.count.unwrap_or(if next < usual { usual } else { 2 * next });
+        let lacking = (next..likely).filter(|number| !body.pieces.contains_key(number));
+        let asks =
+            lacking.map(|number| self.request(copies, first, 1, (number * PIECE_BYTES) as u32));
+        let asks =
+            Vec::from_iter(asks.filter(|ask| !peers.is_pending_at(body.peer, ask)).take(room));
+        let ask = |ask| peers.ask_among(ask, first, |peer| peer == body.peer);
+        Some(asks.into_iter().map_while(ask).count())
     }
 
     /// Takes the pieces of the heights that were `asked`, the first from the byte `offset` on.
@@ -149,10 +187,14 @@ impl Bodies {
         peer: Peer,
         (asked, copies): (Range<Height>, Copies),
         mut offset: usize,
-        pieces: Vec<Piece>,
+        mut pieces: Vec<Piece>,
         is_wanted: impl Fn(Height) -> bool,
     ) -> Result<Worth, Rejection> {
-        let mut worth = if pieces.is_empty() { Worth::Empty } else { Worth::Stale };
+        // A piece that was asked for ahead of its turn may lie past the body's end.
+        pieces.retain(|piece| offset == 0 || !piece.bytes.is_empty());
+        let begun = self.begun.get(&(asked.start, peer));
+        let is_owed = offset == 0 || begun.is_some_and(|it| it.next() * PIECE_BYTES == offset);
+        let mut worth = if pieces.is_empty() && is_owed { Worth::Empty } else { Worth::Stale };
         let malformed = || Rejection::Malformed("a body's pieces have wrong lengths".to_owned());
         if pieces.iter().map(|piece| piece.bytes.len()).sum::<usize>() > 2 * PIECE_BYTES {
             return Err(malformed());
@@ -169,44 +211,47 @@ impl Bodies {
             if copies == Copies::Signed && offset == 0 && Body::is_pruned_encoding(&piece.bytes) {
                 return Err(Rejection::Malformed("a body lacks its signatures".to_owned()));
             }
-            let is_another_copy = |begun: &Vec<u8>| {
-                Body::is_pruned_encoding(begun) != Body::is_pruned_encoding(&piece.bytes)
-            };
-            if offset == 0 && self.begun.get(&(height, peer)).is_some_and(is_another_copy) {
-                self.begun.remove(&(height, peer));
-            }
-            let held = self.begun.get(&(height, peer)).map_or(0, Vec::len);
-            if held == offset && is_wanted(height) && !self.whole.contains_key(&height) {
-                self.add(peer, height, piece);
+            if is_wanted(height) && self.add((height, peer), offset / PIECE_BYTES, piece) {
                 worth = Worth::Useful;
             }
         }
         Ok(worth)
     }
 
-    fn add(&mut self, peer: Peer, height: Height, piece: Piece) {
-        let bytes = match self.begun.remove(&(height, peer)) {
-            Some(mut begun) => {
-                begun.extend(piece.bytes);
-                begun
-            }
-            None => piece.bytes,
-        };
-        // Of those who began this body, only the two furthest on are worth the memory.
-        let rivals = self.begun.iter().filter(|((begun, _), _)| *begun == height);
-        let furthest = rivals.max_by_key(|(_, bytes)| bytes.len()).map(|(key, _)| *key);
-        self.begun.retain(|key, _| key.0 != height || (!piece.is_last && Some(*key) == furthest));
-        if piece.is_last {
-            self.usual_bytes = (3 * self.usual_bytes + bytes.len()).div_ceil(4);
-            self.whole.insert(height, Fetched { peer, bytes, certificate: piece.certificate });
-        } else {
-            self.begun.insert((height, peer), bytes);
+    /// Says whether the piece with this `number` is new.
+    fn add(&mut self, key @ (height, peer): (Height, Peer), number: usize, piece: Piece) -> bool {
+        let is_pruned = Body::is_pruned_encoding(&piece.bytes);
+        if self.whole.contains_key(&height) {
+            return false;
+        } else if number == 0 && self.begun.get(&key).is_none_or(|it| it.is_pruned() != is_pruned) {
+            let (pieces, count, certificate) = Default::default();
+            self.begun.insert(key, Fetched { peer, pieces, count, certificate });
         }
+        let is_lacking = |it: &&mut Fetched| {
+            !it.pieces.contains_key(&number) && it.count.is_none_or(|count| number < count)
+        };
+        let Some(body) = self.begun.get_mut(&key).filter(is_lacking) else { return false };
+        body.pieces.insert(number, piece.bytes);
+        if piece.is_last {
+            body.pieces.retain(|held, _| *held <= number);
+            (body.count, body.certificate) = (Some(number + 1), piece.certificate);
+        }
+        if body.count == Some(body.next()) {
+            self.usual_bytes = (3 * self.usual_bytes + body.bytes()).div_ceil(4);
+            self.whole.extend(self.begun.remove(&key).map(|body| (height, body)));
+            self.begun.retain(|(begun, _), _| *begun != height);
+        } else {
+            // Of those who began this body, only the two furthest on are worth the memory.
+            let rivals = self.begun.iter().filter(|(it, _)| it.0 == height && it.1 != peer);
+            let furthest = rivals.max_by_key(|(_, body)| body.next()).map(|(key, _)| *key);
+            self.begun.retain(|it, _| it.0 != height || *it == key || Some(*it) == furthest);
+        }
+        true
     }
 
     /// The length of the body that waits for its turn at `height`.
     pub fn length_of(&self, height: Height) -> Option<usize> {
-        self.whole.get(&height).map(|body| body.bytes.len())
+        self.whole.get(&height).map(Fetched::bytes)
     }
 
     pub fn take(&mut self, height: Height) -> Option<Fetched> {
@@ -245,11 +290,17 @@ mod tests {
         let mut peers = Peers::default();
         (1..=6).for_each(|peer| peers.claim(Peer::Guest(peer), Height(20)));
         for &(height, peer, length) in begun {
-            bodies.begun.insert((Height(height), Peer::Guest(peer)), vec![0; length << 20]);
+            let (peer, pieces) =
+                (Peer::Guest(peer), (0..length / 2).map(|it| (it, vec![0; PIECE_BYTES])));
+            let body = Fetched { peer, pieces: pieces.collect(), count: None, certificate: None };
+            bodies.begun.insert((Height(height), peer), body);
         }
         bodies.plan(&mut peers, (1..=20).map(Height), Copies::Signed, usize::MAX);
         let asked = peers.take_requests().into_iter();
-        asked.map(|(peer, request)| (peer, request.ask.bodies().unwrap().start.0)).collect()
+        let mut asked =
+            Vec::from_iter(asked.map(|(peer, it)| (peer, it.ask.bodies().unwrap().start.0)));
+        asked.dedup();
+        asked
     }
 
     #[test]

@@ -80,12 +80,15 @@ struct Delay {
 
 #[derive(Debug)]
 pub(super) struct Flight {
+    id: u64,
     pub peer: Peer,
     pub ask: Ask,
     /// Whether it was asked of a banned peer, only to see if that holds proof of a fork.
     pub is_probe: bool,
     claim: Height,
     pub sent_at: Duration,
+    /// When it was sent, or when its peer has answered the bulk request before it. Its patience counts from then.
+    turn_at: Duration,
     /// Whether a long answer may be on its way. A peer answers in order, so a later answer rules that out.
     is_in_line: bool,
     /// `None` once it is overdue, and for a probe, which nothing waits for.
@@ -241,6 +244,10 @@ impl Peers {
         self.pending().any(|pending| pending == ask)
     }
 
+    pub fn is_pending_at(&self, peer: Peer, ask: &Ask) -> bool {
+        self.flights.values().any(|it| it.peer == peer && it.ask == *ask && it.due_at.is_some())
+    }
+
     /// Asks the best peer that claims `height`, and says whether there was one.
     pub fn ask(&mut self, ask: Ask, height: Height) -> bool {
         self.ask_among(ask, height, |_| true).is_some()
@@ -337,11 +344,13 @@ impl Peers {
         let id = (self.salt << 24).wrapping_add(self.sent);
         self.sent += 1;
         let flight = Flight {
+            id,
             peer,
             ask,
             is_probe,
             claim: source.claim,
             sent_at: self.now,
+            turn_at: self.now,
             is_in_line: is_awaited && ask != Ask::Holdings,
             due_at,
         };
@@ -377,7 +386,7 @@ impl Peers {
     }
 
     pub fn judge(&mut self, flight: &Flight, worth: Worth) {
-        let took = self.now - flight.sent_at;
+        let (waited, took) = (self.now - flight.sent_at, self.now - flight.turn_at);
         let sample = took.min(2 * self.patience(&flight.ask));
         let Some(source) = self.sources.get_mut(&flight.peer) else { return };
         let is_explained = !source.suits(&flight.ask, Height::GENESIS);
@@ -389,7 +398,7 @@ impl Peers {
             Worth::Stale => {}
             Worth::Useful => {
                 (source.doubted_until, source.pause) = (Duration::ZERO, Duration::ZERO);
-                if took > MAX_PATIENCE && source.arriving_until > self.now {
+                if waited > MAX_PATIENCE && source.arriving_until > self.now {
                     self.narrow_window();
                 } else {
                     self.backoff = self.backoff.saturating_sub(flight.due_at.is_some().into());
@@ -398,6 +407,7 @@ impl Peers {
                 let first = (FIRST_DELAY + sample) / 2;
                 delay.usual = Some(delay.usual.map_or(first, |usual| (3 * usual + sample) / 4));
                 delay.slow = 2 * took;
+                self.move_up_after(flight);
             }
             // Its holdings now explain the answer, so it will not be asked that again.
             Worth::Empty if source.claim < flight.claim => {}
@@ -410,16 +420,29 @@ impl Peers {
         }
     }
 
+    /// A peer answers in order, so each answer begins the turn of the requests that wait behind it.
+    fn move_up_after(&mut self, answered: &Flight) {
+        let mut flights = std::mem::take(&mut self.flights);
+        let later = flights.range_mut(answered.id..).map(|(_, flight)| flight);
+        for flight in later.filter(|it| it.peer == answered.peer && it.is_in_line) {
+            if answered.ask.is_bulk() && flight.ask.is_bulk() {
+                flight.turn_at = self.now;
+                flight.due_at = Some(self.now + self.patience(&flight.ask));
+            }
+        }
+        self.flights = flights;
+    }
+
     /// Gives up waiting for what is overdue, and forgets what is old.
     pub fn expire(&mut self) {
         let now = self.now;
         self.banned.retain(|_, until| *until > now);
         let mut flights = std::mem::take(&mut self.flights);
-        flights.retain(|_, it| now < self.arriving_until(it).max(it.sent_at + LIFETIME));
+        flights.retain(|_, it| now < self.arriving_until(it).max(it.turn_at + LIFETIME));
         for flight in flights.values_mut().filter(|it| it.due_at.is_none_or(|at| at <= now)) {
             let (arriving_until, slow) =
                 (self.arriving_until(flight), self.slow_patience(&flight.ask));
-            let due_at = Some(arriving_until.min(flight.sent_at + slow)).filter(|at| *at > now);
+            let due_at = Some(arriving_until.min(flight.turn_at + slow)).filter(|at| *at > now);
             if std::mem::replace(&mut flight.due_at, due_at).is_some() && due_at.is_none() {
                 let source = self.sources.entry(flight.peer).or_default();
                 // A survey waits for nobody, but a peer that is sending other answers has not failed it.

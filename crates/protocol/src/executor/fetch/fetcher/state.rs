@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keyturn_chain::{Body, Certificate, Height, decode};
+use keyturn_chain::{Body, Certificate, Height};
 use keyturn_storage::Proofs;
 
 use super::Fetcher;
@@ -139,11 +139,12 @@ impl Fetcher {
     /// Returns the work that `apply` did. A peer whose body it refuses is asked no more.
     fn apply(
         &mut self,
-        Fetched { peer, bytes, certificate }: Fetched,
+        fetched: Fetched,
         apply: impl FnOnce(Body, Option<Certificate>) -> Result<u64, Failure>,
     ) -> Result<u64, Stop> {
+        let (body, Fetched { peer, certificate, .. }) = (fetched.decode(), fetched);
         let mut work = 0;
-        let applied = decode(&bytes).map_err(Failure::from).and_then(|it| apply(it, certificate));
+        let applied = body.map_err(Failure::from).and_then(|it| apply(it, certificate));
         if let Some(lie) = Failure::lie(applied.map(|done| work = done))? {
             self.bodies.disown(&mut self.peers, peer, lie);
         }
