@@ -50,7 +50,7 @@ pub use log::Log;
 pub use lookup::{Answer, Lagging, MemoryIndex, Query};
 pub use pre_verify::{PreVerified, Verdicts, Verifying};
 pub use refusal::Refusal;
-pub use replay::{Audited, Mismatch, Unaudited};
+pub use replay::{Audited, Hashed, Mismatch, Unaudited};
 pub use rules::Capacity;
 pub use snapshot::{Frozen, Manifest, Rebuild, Restore, SnapshotError, StateSize, named_files};
 pub use state::State;

@@ -70,15 +70,24 @@ impl Audited {
     }
 }
 
+/// A body with its trees. Making one needs no state, so any thread can, and in any order of blocks.
 #[derive(Debug)]
-struct Hashed {
+pub struct Hashed {
     body: Arc<Body>,
     contents: Contents,
     paths: Levels,
 }
 
 impl Hashed {
-    fn new(body: Arc<Body>) -> Self {
+    pub fn body(&self) -> &Arc<Body> {
+        &self.body
+    }
+
+    pub fn contents(&self) -> &Contents {
+        &self.contents
+    }
+
+    pub fn new(body: Arc<Body>) -> Self {
         let witnesses = match &body.witnesses {
             Witnesses::Kept(list) => Some(trees::tree(list)),
             other => other.tree(),
@@ -108,7 +117,11 @@ impl State {
         header: &Header,
         body: impl Into<Arc<Body>>,
     ) -> Result<Execution, Mismatch> {
-        let hashed = Hashed::new(body.into());
+        self.replay_hashed(header, Hashed::new(body.into()))
+    }
+
+    /// As [`Self::replay`].
+    pub fn replay_hashed(&self, header: &Header, hashed: Hashed) -> Result<Execution, Mismatch> {
         let body = self.check_form(header, &hashed)?;
         let (verdict, writes) = self.settle_listed(body, RunningHashes::Computed);
         let results = verdict.map(|()| self.conclude(Setting::of(header.round, body), writes))?;

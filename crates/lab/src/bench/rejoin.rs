@@ -50,6 +50,9 @@ pub struct Args {
     #[arg(long, value_name = "R", default_value_t = 3000)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     rate: u32,
+    /// Only so many of the accounts pay and are paid [default: all]
+    #[arg(long, value_name = "A", value_parser = clap::value_parser!(u64).range(2..))]
+    payers: Option<u64>,
     #[arg(long, value_name = "K", default_value_t = 0)]
     seed: u64,
     /// Where to make the temporary directory [default: the system's]
@@ -108,7 +111,8 @@ impl Args {
                 progress(format_args!("{suite} from height {height}"));
             }
             let plan = background::plan(self.rate, self.seed);
-            let load = Load { keep_rows: false, ..self.traffic.load(&localnet, plan, &[])? };
+            let mut load = Load { keep_rows: false, ..self.traffic.load(&localnet, plan, &[])? };
+            load.accounts.count = load.accounts.count.min(self.payers.unwrap_or(u64::MAX));
             let (rejoining, outcome) =
                 background::beside(load, self.rejoin(&testbed, &localnet)).await?;
             table(&Figures { rejoining, load: outcome.summary })

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use keyturn_chain::{Body, Certificate, EpochCursor, Genesis, Header, Height, Verified, Witnesses};
-use keyturn_ledger::{Execution, Mismatch, State, StateSize};
+use keyturn_ledger::{Execution, Hashed, Mismatch, State, StateSize};
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
 use super::loading::{LoadStep, Loading, Reach, damage_or_stop};
@@ -115,15 +115,18 @@ impl AppliedState {
         &mut self,
         chain: &mut Chain,
         height: Height,
-        body: Body,
+        body: Hashed,
         certificate: Option<Certificate>,
     ) -> Result<u64, Failure> {
-        let header = chain.add_body(height, &body, certificate)?;
-        self.long_block_work = long_block_work(&body);
+        let header = chain.header(height)?;
+        chain.accept_body(&header, &body, certificate)?;
+        let (contents, body) = (body.contents(), body.body());
+        self.long_block_work = long_block_work(body);
         let loading = self.loading.take().expect("a load awaits the body");
-        let step = loading.add_missed(chain, &mut self.snapshots, (&header, &body));
+        let step = loading.add_missed(chain, &mut self.snapshots, (&header, body));
+        chain.put_body(&header, body, contents)?;
         self.go_on(chain, step)?;
-        Ok(snapshots::work(&body))
+        Ok(snapshots::work(body))
     }
 
     fn go_on(&mut self, chain: &mut Chain, step: Result<LoadStep, Stop>) -> Result<(), Stop> {
@@ -159,7 +162,12 @@ impl AppliedState {
     pub fn install(&mut self, chain: &mut Chain, mut state: State) -> Result<(), Stop> {
         self.loading = None;
         self.snapshots.adopt(chain, &mut state);
-        self.go_on(chain, Ok(LoadStep::Loaded(Box::new(state))))
+        if self.height().is_some() {
+            return self.go_on(chain, Ok(LoadStep::Loaded(Box::new(state))));
+        }
+        // Nobody reads a state meanwhile, so the later bodies are redone. The log can come beside them.
+        self.logging.follow(&state)?;
+        self.go_on(chain, Loading::resume(chain, state, Reach::Missed(self.stored.end)))
     }
 
     fn show(&mut self, chain: &mut Chain, state: State) -> Result<(), Stop> {
@@ -207,7 +215,9 @@ impl AppliedState {
                 self.not_stored = height;
                 return Ok(0);
             }
-            Ok(Some(body)) => self.replay(chain, height, body),
+            Ok(Some(body)) => chain.header(height).map_err(Failure::from).and_then(|header| {
+                Ok((header.clone(), self.replay(&header, Hashed::new(body.into()))?))
+            }),
             Err(error) => Err(damage_or_stop(error)),
         };
         let mut work = 0;
@@ -230,24 +240,20 @@ impl AppliedState {
         &mut self,
         chain: &mut Chain,
         height: Height,
-        body: Body,
+        body: Hashed,
         certificate: Option<Certificate>,
     ) -> Result<u64, Failure> {
-        let (header, execution) = self.replay(chain, height, body)?;
-        let certificate = chain.own_certificate(&header, certificate)?;
+        let header = chain.header(height)?;
+        let certificate = chain.accept_body(&header, &body, certificate)?;
+        let execution = self.replay(&header, body)?;
         Ok(self.commit(chain, header, execution, certificate)?)
     }
 
-    fn replay(
-        &self,
-        chain: &Chain,
-        height: Height,
-        body: Body,
-    ) -> Result<(Header, Execution), Failure> {
+    fn replay(&self, header: &Header, body: Hashed) -> Result<Execution, Failure> {
+        let height = header.height;
         let (state, _) = self.open(height).expect("only the open height is replayed");
-        let header = chain.header(height)?;
-        match state.replay(&header, body) {
-            Ok(execution) => Ok((header, execution)),
+        match state.replay_hashed(header, body) {
+            Ok(execution) => Ok(execution),
             // That is checked first, so any other mismatch is in the very body that committed.
             Err(Mismatch::Header("contents")) => Err(keyturn_chain::Rejection::Contents.into()),
             Err(mismatch) => Err(Stop::Diverged(height, mismatch).into()),

@@ -1,10 +1,11 @@
-//! Builds the state at a start: from the newest snapshot, its increment, the stored bodies after
-//! those, and the bodies that the node has missed.
+//! Builds the state at a start: from the newest snapshot and its increment or from a peer's snapshot,
+//! the stored bodies after those, and the bodies that the node has missed.
 //!
 //! No body is executed. Its recorded postings are written in, and a certified state root proves the
 //! result, as it does a snapshot's. The work goes in slices, so that peers are asked meanwhile.
 
 use std::io;
+use std::ops::RangeInclusive;
 
 use keyturn_chain::{Body, Genesis, Header, Height, LogEntry, decode};
 use keyturn_ledger::{Rebuild, Redo, Restore, SnapshotError, State, StateSize};
@@ -12,6 +13,7 @@ use keyturn_ledger::{Rebuild, Redo, Restore, SnapshotError, State, StateSize};
 use super::logging::LogTip;
 use super::snapshots::{self, SinceFull, Snapshots};
 use super::{Chain, Failure, Stop};
+use crate::replica::FAR_BEHIND_BLOCKS;
 use keyturn_storage::Proofs;
 
 const CHUNKS_A_SLICE: usize = 8;
@@ -49,8 +51,8 @@ enum Stage {
     Chunks(Box<Restore>),
     Increment(Box<Rebuild>, SinceFull),
     StoredBodies(Box<Redo>),
-    /// With the last header that was known when this began. No body after it is waited for.
-    MissedBodies(Box<Redo>, Height),
+    /// With the blocks that it has set out to take. No body after those is waited for.
+    MissedBodies(Box<Redo>, RangeInclusive<Height>),
 }
 
 pub(super) enum LoadStep {
@@ -70,6 +72,13 @@ impl Loading {
         Some(Self { from, is_increment, reach, stage: Stage::Manifest, logged: Vec::new() })
     }
 
+    /// Goes on from a peer's snapshot, which the disk now holds too.
+    pub fn resume(chain: &Chain, state: State, reach: Reach) -> Result<LoadStep, Stop> {
+        let (from, stage, logged) = (state.height(), Stage::Manifest, Vec::new());
+        Self { from, is_increment: false, reach, stage, logged }
+            .go_on(Redo::new(state).into(), chain)
+    }
+
     /// The height and the size of the state so far, if it waits for a peer's body of the next height.
     pub fn awaits_after(&self) -> Option<(Height, StateSize)> {
         let Stage::MissedBodies(redo, _) = &self.stage else { return None };
@@ -78,7 +87,7 @@ impl Loading {
 
     /// Whether it has every block that it set out to take.
     pub fn has_reached_its_end(&self) -> bool {
-        matches!(&self.stage, Stage::MissedBodies(redo, last) if redo.height() >= *last)
+        matches!(&self.stage, Stage::MissedBodies(redo, lap) if redo.height() >= *lap.end())
     }
 
     /// Takes the body that it [awaits](Self::awaits_after), which fits `header`.
@@ -88,7 +97,7 @@ impl Loading {
         snapshots: &mut Snapshots,
         (header, body): (&Header, &Body),
     ) -> Result<LoadStep, Stop> {
-        let Stage::MissedBodies(mut redo, last) =
+        let Stage::MissedBodies(mut redo, mut lap) =
             std::mem::replace(&mut self.stage, Stage::Manifest)
         else {
             panic!("no body is awaited")
@@ -98,7 +107,12 @@ impl Loading {
         if is_due && !snapshots.skip_if_increment(redo.size()) {
             return self.take_snapshot(redo, chain, snapshots);
         }
-        Ok(LoadStep::Going(Self { stage: Stage::MissedBodies(redo, last), ..self }))
+        // While it gains on the chain, it also takes the blocks that have come meanwhile.
+        let gaining = FAR_BEHIND_BLOCKS + 1..=lap.end().since(*lap.start());
+        if header.height == *lap.end() && gaining.contains(&chain.height().since(header.height)) {
+            lap = header.height.next()..=chain.height();
+        }
+        Ok(LoadStep::Going(Self { stage: Stage::MissedBodies(redo, lap), ..self }))
     }
 
     /// Does one slice, or stops waiting for peers. A snapshot that does not match the chain is
@@ -190,7 +204,8 @@ impl Loading {
             Stage::StoredBodies(redo)
         } else if self.has_missed(redo.height(), chain) {
             chain.storage.release_bodies(redo.height());
-            Stage::MissedBodies(redo, chain.height())
+            let lap = redo.height().next()..=chain.height();
+            Stage::MissedBodies(redo, lap)
         } else {
             return self.finish(redo, chain);
         };

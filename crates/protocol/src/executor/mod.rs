@@ -153,7 +153,8 @@ impl Executor {
                 Input::Task(task) => self.perform(now, task, out)?,
                 Input::Response(peer, response) => responses.push((peer, response)),
                 Input::Arriving(peer) => self.fetcher.note_arriving(peer),
-                Input::Verified(slice) => {
+                Input::Verified(VerifiedSlice::Body(slice)) => self.fetcher.on_hashed(*slice),
+                Input::Verified(VerifiedSlice::Transfers(slice)) => {
                     let state = self.applied_state.state();
                     self.executions.pre_verifier.on_verified(
                         now.monotonic,
@@ -185,11 +186,21 @@ impl Executor {
     /// is busy with the open block.
     fn hand_out_slices(&mut self, out: &mut dyn FnMut(Output)) {
         let pre_verifier = &mut self.executions.pre_verifier;
-        pre_verifier.take_slices().into_iter().map(Output::Verify).for_each(&mut *out);
+        pre_verifier
+            .take_slices()
+            .into_iter()
+            .map(Slice::Transfers)
+            .map(Output::Verify)
+            .for_each(&mut *out);
         if let Some(state) = self.applied_state.state().filter(|_| self.settings.workers.get() > 1)
         {
             pre_verifier.verify_pending(Some(&state));
-            pre_verifier.take_slices().into_iter().map(Output::Verify).for_each(out);
+            pre_verifier
+                .take_slices()
+                .into_iter()
+                .map(Slice::Transfers)
+                .map(Output::Verify)
+                .for_each(out);
         }
     }
 

@@ -17,7 +17,7 @@ use keyturn_storage::ReferenceLog;
 
 use super::inspection::Inspection;
 use super::key_changes::KeyChanges;
-use super::slice::{Need, Slice, VerifiedSlice};
+use super::slice::{Need, TransferSlice, VerifiedTransfers};
 use super::under_way::UnderWay;
 use crate::{BatchRef, Done};
 
@@ -54,7 +54,7 @@ pub(super) struct PreVerifier {
     /// The held batches that are to be verified further when nothing else is wanted.
     pending: BTreeSet<Hash>,
     /// The slices that the verifier has yet to take.
-    slices: Vec<Slice>,
+    slices: Vec<TransferSlice>,
     under_way: UnderWay,
     next_slice: u64,
     /// Whether it has broken off work that needs no verifier, so as to take inputs.
@@ -130,11 +130,11 @@ impl PreVerifier {
         self.is_interrupted = false;
     }
 
-    pub fn take_slices(&mut self) -> Vec<Slice> {
+    pub fn take_slices(&mut self) -> Vec<TransferSlice> {
         std::mem::take(&mut self.slices)
     }
 
-    pub fn on_verified(&mut self, now: Duration, state: Option<&State>, slice: VerifiedSlice) {
+    pub fn on_verified(&mut self, now: Duration, state: Option<&State>, slice: VerifiedTransfers) {
         let in_turn = self.under_way.end(slice.number, slice.parts);
         let Some(state) = state else { return };
         self.take_verdicts(state, in_turn);
@@ -336,7 +336,7 @@ impl PreVerifier {
             let queries = self.next_queries(state, &wanted);
             if !parts.is_empty() || !queries.is_empty() {
                 let (number, log) = (self.next_slice, self.log.clone());
-                let slice = Slice { number, need, parts, queries, log };
+                let slice = TransferSlice { number, need, parts, queries, log };
                 self.next_slice += 1;
                 self.under_way.add(&slice);
                 self.slices.push(slice);

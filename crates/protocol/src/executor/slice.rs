@@ -1,4 +1,4 @@
-//! The signatures and look-ups that the executor hands to the verifier, a stage of its own.
+//! The work that the executor hands to the verifier, a stage of its own.
 
 use std::sync::Arc;
 
@@ -6,10 +6,42 @@ use keyturn_crypto::Hash;
 use keyturn_ledger::{Answer, Query, Verdicts, Verifying};
 use keyturn_storage::ReferenceLog;
 
-/// A few milliseconds of work for one core. Slices may run side by side and end in any order. No
-/// execution or commit waits behind one.
+use super::fetch::{BodySlice, HashedSlice};
+
+/// Slices may run side by side and end in any order. No execution or commit waits behind one.
 #[derive(Debug)]
-pub struct Slice {
+pub enum Slice {
+    Transfers(TransferSlice),
+    Body(BodySlice),
+}
+
+#[derive(Debug)]
+pub enum VerifiedSlice {
+    Transfers(VerifiedTransfers),
+    Body(Box<HashedSlice>),
+}
+
+impl Slice {
+    /// Of the slices that wait for a core, the one with the lowest rank should go first. Look-ups are
+    /// the last step of their batches, so they do not wait for the signatures of others.
+    pub fn rank(&self) -> impl Ord + use<> {
+        match self {
+            Self::Transfers(it) => (it.need, it.queries.is_empty(), it.number),
+            Self::Body(it) => (Need::History, true, it.number),
+        }
+    }
+
+    pub fn run(self) -> VerifiedSlice {
+        match self {
+            Self::Transfers(slice) => VerifiedSlice::Transfers(slice.run()),
+            Self::Body(slice) => VerifiedSlice::Body(slice.run().into()),
+        }
+    }
+}
+
+/// Signatures and look-ups: a few milliseconds of work for one core.
+#[derive(Debug)]
+pub struct TransferSlice {
     pub(super) number: u64,
     pub(super) need: Need,
     pub(super) parts: Vec<Verifying>,
@@ -25,26 +57,22 @@ pub(super) enum Need {
     Now,
     /// A block will probably name its batches.
     Ahead,
+    /// It is a committed block's.
+    History,
 }
 
 #[derive(Debug)]
-pub struct VerifiedSlice {
+pub struct VerifiedTransfers {
     pub(super) number: u64,
     pub(super) parts: Vec<Verdicts>,
     /// `None` where the index could not tell.
     pub(super) answers: Vec<(Hash, Option<Answer>)>,
 }
 
-impl Slice {
-    /// Of the slices that wait for a core, the one with the lowest rank should go first. Look-ups are
-    /// the last step of their batches, so they do not wait for the signatures of others.
-    pub fn rank(&self) -> impl Ord + use<> {
-        (self.need, self.queries.is_empty(), self.number)
-    }
-
-    pub fn run(self) -> VerifiedSlice {
+impl TransferSlice {
+    fn run(self) -> VerifiedTransfers {
         let answer = |(batch, query)| (batch, self.log.answer(query));
-        VerifiedSlice {
+        VerifiedTransfers {
             number: self.number,
             answers: self.queries.into_iter().map(answer).collect(),
             parts: self.parts.into_iter().map(Verifying::run_here).collect(),

@@ -59,7 +59,7 @@ pub(super) fn work(body: &Body) -> u64 {
 }
 
 pub(crate) struct Snapshots {
-    least_work: u64,
+    pub least_work: u64,
     /// Since the last height at which one was due.
     work: u64,
     blocks: u64,
@@ -83,11 +83,6 @@ impl Snapshots {
             writing: Arc::default(),
             key_check: None,
         }
-    }
-
-    /// The work that costs about as much as fetching a snapshot.
-    pub fn interval(&self, size: StateSize) -> u64 {
-        self.least_work.max(size.bytes / STATE_BYTES_A_WORK)
     }
 
     pub fn is_writing(&self) -> bool {

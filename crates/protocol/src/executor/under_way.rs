@@ -6,7 +6,7 @@ use std::time::Duration;
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Verdicts, Verifying};
 
-use super::slice::{Need, Slice};
+use super::slice::{Need, TransferSlice};
 
 /// Each core has up to this many full slices, so that it has work while the executor executes a block
 /// or waits for the disk. A lone core has one, since it is then busy with that very block.
@@ -54,7 +54,7 @@ impl UnderWay {
         self.is_empty() || (self.cores > 1 && queued < full * SLICES_A_CORE * self.cores as u32)
     }
 
-    pub fn add(&mut self, Slice { number, need, parts, queries, .. }: &Slice) {
+    pub fn add(&mut self, TransferSlice { number, need, parts, queries, .. }: &TransferSlice) {
         let cost = parts.iter().map(Verifying::cost).sum();
         self.slices.push(Handed {
             number: *number,

@@ -50,7 +50,7 @@ use keyturn_ledger::Batch;
 use keyturn_mempool::{Ahead, BatchStore, Drafts, Limits, OwnLane, PreVerifying};
 pub use outlook::Outlook;
 pub use tuning::Tuning;
-pub(crate) use tuning::{PROCESSES_ANSWERED, REMIND_BLOCKS};
+pub(crate) use tuning::{FAR_BEHIND_BLOCKS, PROCESSES_ANSWERED, REMIND_BLOCKS};
 
 use self::attendance::RollCall;
 use self::check::Unchecked;
@@ -72,8 +72,8 @@ use self::suspects::Suspects;
 use self::ticks::Ticks;
 use self::time_lag::TimeLag;
 use self::tuning::{
-    ARCHIVE_PATIENCE, BACKLOG_BLOCK_TIMES, BACKLOG_MEMORY_BLOCKS, FAR_BEHIND_BLOCKS, NEAR_BLOCKS,
-    relay_silence, stall_after, swamped_after,
+    ARCHIVE_PATIENCE, BACKLOG_BLOCK_TIMES, BACKLOG_MEMORY_BLOCKS, NEAR_BLOCKS, relay_silence,
+    stall_after, swamped_after,
 };
 use crate::broadcast::{Columns, Haste, Item, Phase, Sources, Subscribers};
 use crate::effects::{EVERYONE, Effects, to};

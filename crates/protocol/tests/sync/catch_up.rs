@@ -59,7 +59,8 @@ fn an_empty_node_takes_the_newest_snapshot_and_then_fills_in_history() {
 
     node.catch_up_with(source);
     let snapshot = *source.snapshots().last().unwrap();
-    assert_eq!(node.committed_heights(), (snapshot.0 + 1..=205).collect::<Vec<_>>());
+    assert_eq!(node.disk.snapshots(), [snapshot]);
+    assert_eq!((node.tips.len(), node.committed.len()), (1, 0), "the later blocks are redone");
     assert_eq!(node.tip().schedule.eras(Height(205)).len(), 3);
 
     node.fill_in_from(source);
@@ -109,7 +110,8 @@ fn a_snapshot_leads_past_bodies_that_every_peer_has_pruned() {
     node.link(&network.node.disk);
 
     node.catch_up_with(&network.node.disk);
-    assert_eq!(node.committed_heights(), (21..=30).collect::<Vec<_>>());
+    assert_eq!(node.disk.snapshots(), [Height::GENESIS, Height(20)]);
+    assert!((21..=30).all(|height| node.disk.stock().bodies.contains(&height)));
 }
 
 #[test]

@@ -12,6 +12,7 @@ mod key_files;
 mod network;
 mod node;
 mod passing;
+mod pipeline;
 mod references;
 mod restarts;
 mod serving;

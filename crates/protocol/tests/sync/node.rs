@@ -8,13 +8,21 @@ use keyturn_chain::{Genesis, Height, ValidatorId};
 use keyturn_ledger::State;
 use keyturn_protocol::executor::{Committed, Executor, Input, Now, Output, Settings, Stop};
 use keyturn_protocol::sync::{Ask, Response, serve};
-use keyturn_protocol::{Done, Peer, Task, Tip};
+use keyturn_protocol::{Dialect, Done, Peer, Task, Tip};
 use keyturn_storage::{ChainReader, MemoryChain, Proofs};
 
 pub const ROUND_TRIP: Duration = Duration::from_millis(80);
 
 /// What a peer does with an honest response. `None` is silence.
 pub type Conduct = Box<dyn FnMut(Response) -> Option<Response>>;
+
+/// The way from a peer, on which its answers come one after another.
+#[derive(Default)]
+struct Way {
+    round_trip: Duration,
+    mib_takes: Duration,
+    free_at: Duration,
+}
 
 pub struct Node {
     pub disk: MemoryChain,
@@ -23,7 +31,7 @@ pub struct Node {
     pub committed: Vec<Arc<Committed>>,
     pub tips: Vec<Arc<Tip>>,
     pub executor: Executor,
-    peers: Vec<(MemoryChain, Conduct)>,
+    peers: Vec<(MemoryChain, Conduct, Way)>,
     responses: VecDeque<(Duration, Input)>,
     /// What the verifier has found, for the next call.
     pub verified: Vec<Input>,
@@ -87,7 +95,15 @@ impl Node {
         conduct: impl FnMut(Response) -> Option<Response> + 'static,
     ) {
         self.tell(Task::PeerAt(peer(self.peers.len()), claim));
-        self.peers.push((disk.clone(), Box::new(conduct)));
+        let way = Way { round_trip: ROUND_TRIP, ..Way::default() };
+        self.peers.push((disk.clone(), Box::new(conduct), way));
+    }
+
+    /// Gives the last peer that was linked a way of its own.
+    pub fn set_way(&mut self, round_trip: Duration, mib_takes: Duration) {
+        let index = self.peers.len() - 1;
+        self.peers[index].2 = Way { round_trip, mib_takes, free_at: Duration::ZERO };
+        self.tell(Task::PeerLink { peer: peer(index), dialect: Dialect::Five, round_trip });
     }
 
     /// Queues a task for the next step.
@@ -125,10 +141,14 @@ impl Node {
             Output::Send(to, request) => {
                 self.asked.push((to, request.ask));
                 let Peer::Validator(ValidatorId(index)) = to else { panic!("no guest is linked") };
-                let (disk, conduct) = &mut self.peers[index as usize];
-                let response = conduct(serve(disk, request).unwrap());
-                let arrival = |response| (self.now + ROUND_TRIP, Input::Response(to, response));
-                self.responses.extend(response.map(arrival));
+                let (disk, conduct, way) = &mut self.peers[index as usize];
+                if let Some(response) = conduct(serve(disk, request).unwrap()) {
+                    let mib = borsh::object_length(&response).unwrap() as f64 / f64::from(1 << 20);
+                    let arrival = way.free_at.max(self.now + way.round_trip);
+                    way.free_at = arrival + way.mib_takes.mul_f64(mib);
+                    let place = self.responses.partition_point(|(at, _)| *at <= way.free_at);
+                    self.responses.insert(place, (way.free_at, Input::Response(to, response)));
+                }
             }
         })?;
         Ok(dones)

@@ -10,6 +10,7 @@ use keyturn_chain::{
     Header, HeaderRun, Height, History, Rejection, Schedule, StoredHeader, Verified,
 };
 use keyturn_crypto::{Hash, ProtocolVersion};
+use keyturn_ledger::Hashed;
 use keyturn_storage::{Append, ChainWriter, EpochStart, Proofs, WitnessNote, damaged};
 
 pub(crate) use self::start::Landing;
@@ -234,19 +235,30 @@ impl Chain {
         Ok(())
     }
 
+    /// Holds a peer's body against its stored `header`, and starts to write it. It gives the block's own
+    /// certificate as [`Self::own_certificate`] does.
+    pub fn accept_body(
+        &mut self,
+        header: &Header,
+        body: &Hashed,
+        certificate: Option<Certificate>,
+    ) -> Result<Option<Arc<Verified<Certificate>>>, Failure> {
+        body.contents().check(header)?;
+        let certificate = self.own_certificate(header, certificate)?;
+        self.storage.stage_body(header.height, body.body().clone())?;
+        Ok(certificate)
+    }
+
     /// Verifies and stores a peer's body of `height`, with its certificate if that came too.
     pub fn add_body(
         &mut self,
         height: Height,
-        body: &Body,
+        body: &Hashed,
         certificate: Option<Certificate>,
-    ) -> Result<Header, Failure> {
+    ) -> Result<(), Failure> {
         let header = self.header(height)?;
-        let contents = body.contents();
-        contents.check(&header)?;
-        self.own_certificate(&header, certificate)?;
-        self.put_body(&header, body, &contents)?;
-        Ok(header)
+        self.accept_body(&header, body, certificate)?;
+        Ok(self.put_body(&header, body.body(), body.contents())?)
     }
 
     /// The certificate of the last stored header. A chain that has just skipped has none.

@@ -11,7 +11,8 @@ use std::time::Duration;
 use keyturn_chain::{Height, decode};
 use keyturn_ledger::Manifest;
 
-use super::bodies::{Bodies, Fetched};
+use super::bodies::Bodies;
+use super::fetched::Offered;
 use super::peers::{Peers, Worth};
 use super::stocks;
 use crate::Purpose;
@@ -209,7 +210,7 @@ impl Backfill {
         for height in (missing.start.0..missing.end.0).rev().map(Height).take(SLICE_BODIES) {
             let Some(fetched) = bodies.take(height) else { break };
             let peer = fetched.peer;
-            bytes += fetched.bytes().max(1);
+            bytes += fetched.bytes.max(1);
             if let Some(lie) = Failure::lie(store(chain, height, fetched))? {
                 bodies.disown(peers, peer, lie);
                 break;
@@ -307,8 +308,8 @@ fn newest_offered(
     run
 }
 
-fn store(chain: &mut Chain, height: Height, fetched: Fetched) -> Result<(), Failure> {
-    chain.add_body(height, &fetched.decode()?, fetched.certificate).map(drop)
+fn store(chain: &mut Chain, height: Height, fetched: Offered) -> Result<(), Failure> {
+    chain.add_body(height, &fetched.body?, fetched.certificate)
 }
 
 #[cfg(test)]

@@ -1,14 +1,17 @@
-//! Fetches the bodies of stored headers, and holds them until their turn comes.
+//! Fetches the bodies of stored headers, has them decoded and hashed, and holds them until their turn comes.
 
 use std::collections::BTreeMap;
+use std::mem::replace;
 use std::ops::Range;
 
 use keyturn_chain::control::BlockSettings;
-use keyturn_chain::{Body, Certificate, Genesis, Height, Rejection, Schedule, decode};
+use keyturn_chain::{Body, Genesis, Height, Rejection, Schedule};
 
 use super::certificates::Certificates;
+use super::fetched::{BodySlice, Fetched, HashedSlice, Offered};
 use super::peers::{Peers, Worth};
 use crate::Peer;
+use crate::executor::Settings;
 use crate::sync::{Ask, Copies, MAX_ITEMS, PIECE_BYTES, Piece};
 
 /// Small requests spread over more peers, whose links each start slowly.
@@ -18,38 +21,25 @@ const REQUEST_BYTES: usize = 512 << 10;
 const MAX_WAITING_BYTES: usize = 256 << 20;
 /// How far beyond the body that is needed next others are asked for.
 const MAX_AHEAD: usize = 1024;
+/// How many bytes of bodies are decoded and hashed ahead of their turn.
+const HASHED_BYTES: usize = 64 << 20;
+/// A shorter body takes less to hash than to hand to the verifier.
+const HANDED_BYTES: usize = 64 << 10;
 
-/// What one peer has sent of a body. Nothing about it is verified.
+/// A body of which all pieces have come.
 #[derive(Debug)]
-pub(super) struct Fetched {
-    pub peer: Peer,
-    /// By number. All but the last are [`PIECE_BYTES`] long.
-    pieces: BTreeMap<usize, Vec<u8>>,
-    /// How many there are, once the last has come.
-    count: Option<usize>,
-    pub certificate: Option<Certificate>,
+struct Whole {
+    peer: Peer,
+    bytes: usize,
+    stage: Stage,
 }
 
-impl Fetched {
-    pub fn bytes(&self) -> usize {
-        self.pieces.values().map(Vec::len).sum()
-    }
-
-    pub fn decode(&self) -> Result<Body, Rejection> {
-        match &Vec::from_iter(self.pieces.values().map(Vec::as_slice))[..] {
-            [only] => decode(only),
-            pieces => decode(&pieces.concat()),
-        }
-    }
-
-    /// The number of the first piece that has yet to come.
-    fn next(&self) -> usize {
-        (0..).zip(self.pieces.keys()).take_while(|(number, held)| number == *held).count()
-    }
-
-    fn is_pruned(&self) -> bool {
-        Body::is_pruned_encoding(&self.pieces[&0])
-    }
+#[derive(Debug)]
+enum Stage {
+    Fetched(Fetched),
+    /// The verifier has it, in the slice with this number.
+    Hashing(u64),
+    Hashed(Box<Offered>),
 }
 
 #[derive(Debug)]
@@ -59,20 +49,27 @@ pub(super) struct Bodies {
     usual_bytes: usize,
     /// The certificates that an archive node still needs, since their bodies came without them.
     pub lacking: Certificates,
-    whole: BTreeMap<Height, Fetched>,
+    whole: BTreeMap<Height, Whole>,
     /// Pieces cannot be checked one by one, so a body comes from one peer, who can be blamed.
     begun: BTreeMap<(Height, Peer), Fetched>,
+    /// With one core, each body is hashed in its turn, while it is in that core's cache.
+    has_verifier: bool,
+    handed: u64,
+    outbox: Vec<BodySlice>,
 }
 
 impl Bodies {
-    pub fn new(genesis: &Genesis, certificates: bool) -> Self {
+    pub fn new(genesis: &Genesis, settings: &Settings) -> Self {
         Self {
-            certificates,
+            certificates: settings.archive,
             first_settings: genesis.first_block_settings(),
             usual_bytes: REQUEST_BYTES / 2,
             lacking: Certificates::default(),
             whole: BTreeMap::new(),
             begun: BTreeMap::new(),
+            has_verifier: settings.workers.get() > 1,
+            handed: 0,
+            outbox: Vec::new(),
         }
     }
 
@@ -84,14 +81,15 @@ impl Bodies {
     /// Asks for `heights`, which are next to each other and in the order in which they are needed,
     /// until `window` requests are pending.
     pub fn plan(
-        &self,
+        &mut self,
         peers: &mut Peers,
-        heights: impl Iterator<Item = Height>,
+        heights: impl Iterator<Item = Height> + Clone,
         copies: Copies,
         window: usize,
     ) {
-        let waiting: usize =
-            self.whole.values().chain(self.begun.values()).map(Fetched::bytes).sum();
+        self.hash_ahead(heights.clone());
+        let waiting = self.whole.values().map(|it| it.bytes);
+        let waiting: usize = waiting.chain(self.begun.values().map(Fetched::bytes)).sum();
         let ahead = match waiting < MAX_WAITING_BYTES {
             true => (MAX_WAITING_BYTES / self.usual_bytes).clamp(1, MAX_AHEAD),
             false => 1,
@@ -135,6 +133,42 @@ impl Bodies {
         }
     }
 
+    fn hash_ahead(&mut self, heights: impl Iterator<Item = Height>) {
+        let mut bytes = 0;
+        for height in heights.take(if self.has_verifier { MAX_AHEAD } else { 0 }) {
+            bytes += self.length_of(height).unwrap_or(self.usual_bytes);
+            self.hand_over(height);
+            if bytes >= HASHED_BYTES {
+                break;
+            }
+        }
+    }
+
+    /// Gives a whole body to the verifier, if that is worth it.
+    fn hand_over(&mut self, height: Height) {
+        let is_due = |it: &&mut Whole| {
+            self.has_verifier && it.bytes >= HANDED_BYTES && matches!(it.stage, Stage::Fetched(_))
+        };
+        if let Some(whole) = self.whole.get_mut(&height).filter(is_due)
+            && let Stage::Fetched(fetched) = replace(&mut whole.stage, Stage::Hashing(self.handed))
+        {
+            self.outbox.push(BodySlice::new(self.handed, height, fetched));
+            self.handed += 1;
+        }
+    }
+
+    pub fn take_slices(&mut self) -> Vec<BodySlice> {
+        std::mem::take(&mut self.outbox)
+    }
+
+    /// The body may have been dropped meanwhile, and another fetched in its place.
+    pub fn on_hashed(&mut self, HashedSlice { number, height, offered }: HashedSlice) {
+        let is_it = |it: &&mut Whole| matches!(it.stage, Stage::Hashing(own) if own == number);
+        if let Some(whole) = self.whole.get_mut(&height).filter(is_it) {
+            whole.stage = Stage::Hashed(offered.into());
+        }
+    }
+
     fn request(&self, copies: Copies, first: Height, count: u8, offset: u32) -> Ask {
         let certificates = self.certificates;
         match copies {
@@ -170,8 +204,8 @@ impl Bodies {
         let (body, copies) = usable.max_by_key(|(body, _)| body.next())?;
         // No piece tells the body's length. Past the usual one, each that comes is answered by two.
         let (next, usual) = (body.next(), self.usual_bytes.div_ceil(PIECE_BYTES));
-        let likely = body.count.unwrap_or(if next < usual { usual } else { 2 * next });
-        let lacking = (next..likely).filter(|number| !body.pieces.contains_key(number));
+        let likely = body.count().unwrap_or(if next < usual { usual } else { 2 * next });
+        let lacking = (next..likely).filter(|number| body.lacks(*number));
         let asks =
             lacking.map(|number| self.request(copies, first, 1, (number * PIECE_BYTES) as u32));
         let asks =
@@ -224,21 +258,16 @@ impl Bodies {
         if self.whole.contains_key(&height) {
             return false;
         } else if number == 0 && self.begun.get(&key).is_none_or(|it| it.is_pruned() != is_pruned) {
-            let (pieces, count, certificate) = Default::default();
-            self.begun.insert(key, Fetched { peer, pieces, count, certificate });
+            self.begun.insert(key, Fetched::new(peer));
         }
-        let is_lacking = |it: &&mut Fetched| {
-            !it.pieces.contains_key(&number) && it.count.is_none_or(|count| number < count)
+        let Some(body) = self.begun.get_mut(&key).filter(|it| it.lacks(number)) else {
+            return false;
         };
-        let Some(body) = self.begun.get_mut(&key).filter(is_lacking) else { return false };
-        body.pieces.insert(number, piece.bytes);
-        if piece.is_last {
-            body.pieces.retain(|held, _| *held <= number);
-            (body.count, body.certificate) = (Some(number + 1), piece.certificate);
-        }
-        if body.count == Some(body.next()) {
-            self.usual_bytes = (3 * self.usual_bytes + body.bytes()).div_ceil(4);
-            self.whole.extend(self.begun.remove(&key).map(|body| (height, body)));
+        body.add(number, piece);
+        if body.count() == Some(body.next()) {
+            let (bytes, stage) = (body.bytes(), self.begun.remove(&key).map(Stage::Fetched));
+            self.usual_bytes = (3 * self.usual_bytes + bytes).div_ceil(4);
+            self.whole.extend(stage.map(|stage| (height, Whole { peer, bytes, stage })));
             self.begun.retain(|(begun, _), _| *begun != height);
         } else {
             // Of those who began this body, only the two furthest on are worth the memory.
@@ -251,15 +280,25 @@ impl Bodies {
 
     /// The length of the body that waits for its turn at `height`.
     pub fn length_of(&self, height: Height) -> Option<usize> {
-        self.whole.get(&height).map(Fetched::bytes)
+        self.whole.get(&height).map(|it| it.bytes)
     }
 
-    pub fn take(&mut self, height: Height) -> Option<Fetched> {
-        let fetched = self.whole.remove(&height)?;
-        if self.certificates && fetched.certificate.is_none() {
+    /// The body of `height`, unless that has yet to come or the verifier has it.
+    pub fn take(&mut self, height: Height) -> Option<Offered> {
+        self.hand_over(height);
+        let whole = self.whole.remove(&height)?;
+        let offered = match whole.stage {
+            Stage::Fetched(fetched) => fetched.hash(),
+            Stage::Hashed(offered) => *offered,
+            Stage::Hashing(_) => {
+                self.whole.insert(height, whole);
+                return None;
+            }
+        };
+        if self.certificates && offered.certificate.is_none() {
             self.lacking.note(height);
         }
-        Some(fetched)
+        Some(offered)
     }
 
     pub fn retain(&mut self, is_wanted: impl Fn(Height) -> bool) {
@@ -286,14 +325,16 @@ mod tests {
     fn asked_after(begun: &[(u64, u64, usize)]) -> Vec<(Peer, u64)> {
         let accounts = Allocation { count: 0, supply: Amount(0), root: Hash::default() };
         let genesis = Genesis::new("test".to_owned(), 0, Vec::new(), accounts);
-        let mut bodies = Bodies { usual_bytes: 57 << 20, ..Bodies::new(&genesis, false) };
+        let mut bodies =
+            Bodies { usual_bytes: 57 << 20, ..Bodies::new(&genesis, &Settings::default()) };
         let mut peers = Peers::default();
         (1..=6).for_each(|peer| peers.claim(Peer::Guest(peer), Height(20)));
         for &(height, peer, length) in begun {
-            let (peer, pieces) =
-                (Peer::Guest(peer), (0..length / 2).map(|it| (it, vec![0; PIECE_BYTES])));
-            let body = Fetched { peer, pieces: pieces.collect(), count: None, certificate: None };
-            bodies.begun.insert((Height(height), peer), body);
+            for number in 0..length / 2 {
+                let piece =
+                    Piece { bytes: vec![0; PIECE_BYTES], is_last: false, certificate: None };
+                bodies.add((Height(height), Peer::Guest(peer)), number, piece);
+            }
         }
         bodies.plan(&mut peers, (1..=20).map(Height), Copies::Signed, usize::MAX);
         let asked = peers.take_requests().into_iter();

@@ -6,6 +6,7 @@
 mod backfill;
 mod bodies;
 mod certificates;
+mod fetched;
 mod fetcher;
 mod fork;
 mod headers;
@@ -19,4 +20,5 @@ mod snapshot;
 mod stocks;
 mod trail;
 
+pub use fetched::{BodySlice, HashedSlice};
 pub(super) use fetcher::Fetcher;

@@ -50,16 +50,10 @@ impl Snapshot {
         matches!(self, Self::Fetching(fetching) if fetching.restore.is_some())
     }
 
-    /// Works toward a snapshot above the state, if one `is_wanted` or already under way.
-    pub fn plan(
-        &mut self,
-        chain: &Chain,
-        applied_state: &AppliedState,
-        peers: &mut Peers,
-        is_wanted: bool,
-    ) {
-        let (now, lowest) =
-            (peers.now(), applied_state.height().map_or(Height::GENESIS, Height::next));
+    /// Works toward a snapshot from the height `wanted` on. One that is under way goes on for as long as
+    /// it is not below the state's `next` height.
+    pub fn plan(&mut self, chain: &Chain, next: Height, peers: &mut Peers, wanted: Option<Height>) {
+        let (now, lowest, is_wanted) = (peers.now(), wanted.unwrap_or(next), wanted.is_some());
         match self {
             Self::Resting { .. } if !is_wanted => {}
             Self::Resting { until } if now < *until => peers.wake_by(*until),
@@ -84,7 +78,7 @@ impl Snapshot {
                         progress_at: now,
                     }))
                 });
-                self.plan(chain, applied_state, peers, is_wanted);
+                self.plan(chain, next, peers, wanted);
             }
             Self::Fetching(fetching) => {
                 // Until a manifest is in, later peers may show that the choice was a poor one.
@@ -92,7 +86,7 @@ impl Snapshot {
                 if fetching.restore.is_none() {
                     fetching.height = choose(chain, peers, lowest).unwrap_or(fetching.height);
                 }
-                if fetching.height < lowest || !fetching.plan(chain, peers) {
+                if fetching.height < next || !fetching.plan(chain, peers) {
                     // The pause lets a state that was freed come back before the next choice.
                     *self = Self::IDLE;
                     peers.wake_by(now);

@@ -12,6 +12,7 @@ use keyturn_storage::KeptBlocks;
 
 use super::backfill::Backfill;
 use super::bodies::Bodies;
+use super::fetched::HashedSlice;
 use super::headers::Headers;
 use super::log::LogFetch;
 use super::past::Past;
@@ -19,7 +20,7 @@ use super::peers::Peers;
 use super::snapshot::Snapshot;
 use super::trail::Trail;
 use super::{mend, stocks};
-use crate::executor::{AppliedState, Chain, Now, Output, RequiredBlock, Settings, Stop};
+use crate::executor::{AppliedState, Chain, Now, Output, RequiredBlock, Settings, Slice, Stop};
 use crate::sync::Copies;
 use crate::{Peer, Purpose};
 
@@ -66,7 +67,7 @@ impl Fetcher {
             salt: settings.validator.map_or(0, |id| u64::from(id.0) << 20),
             peers: Peers::default(),
             headers: Headers::default(),
-            bodies: Bodies::new(genesis, settings.archive),
+            bodies: Bodies::new(genesis, settings),
             snapshot: Snapshot::IDLE,
             log: LogFetch::default(),
             backfill: Backfill::new(KeptBlocks {
@@ -101,6 +102,10 @@ impl Fetcher {
 
     pub fn note_arriving(&mut self, peer: Peer) {
         self.peers.note_arriving(peer);
+    }
+
+    pub fn on_hashed(&mut self, slice: HashedSlice) {
+        self.bodies.on_hashed(slice);
     }
 
     pub fn wake_at(&self) -> Duration {
@@ -192,10 +197,13 @@ impl Fetcher {
             // A snapshot that is left half fetched would keep the load from beginning again.
             self.snapshot = Snapshot::IDLE;
         } else if !applied_state.is_reading_disk() {
-            let is_wanted =
-                self.is_stuck(chain, applied_state) || self.is_far(chain, applied_state);
-            let is_wanted = is_wanted && chain.is_usable() && !self.trail.is_far(chain);
-            self.snapshot.plan(chain, applied_state, &mut self.peers, is_wanted);
+            let next = applied_state.height().map_or(Height::GENESIS, Height::next);
+            let lowest = match self.is_stuck(chain, applied_state) {
+                true => Some(next),
+                false => self.worthwhile_snapshot(chain, applied_state),
+            };
+            let lowest = lowest.filter(|_| chain.is_usable() && !self.trail.is_far(chain));
+            self.snapshot.plan(chain, next, &mut self.peers, lowest);
         }
         if let Some(first) = applied_state.next_to_fetch() {
             let last = self.last_to_fetch.map_or(chain.height(), |last| last.min(chain.height()));
@@ -241,6 +249,7 @@ impl Fetcher {
         for (peer, request) in self.peers.take_requests() {
             out(Output::Send(peer, request));
         }
+        self.bodies.take_slices().into_iter().map(Slice::Body).map(Output::Verify).for_each(out);
     }
 }
 

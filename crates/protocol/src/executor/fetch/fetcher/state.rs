@@ -2,19 +2,21 @@
 
 use std::time::Duration;
 
-use keyturn_chain::{Body, Certificate, Height};
+use keyturn_chain::{Certificate, Height};
+use keyturn_ledger::Hashed;
 use keyturn_storage::Proofs;
 
 use super::Fetcher;
-use crate::executor::fetch::bodies::Fetched;
+use crate::executor::fetch::fetched::Offered;
 use crate::executor::fetch::snapshot;
 use crate::executor::{AppliedState, BLOCK_WORK, Chain, Failure, Stop};
 use crate::sync::Ask;
 
 /// The work that is replayed between two looks at the executor's inputs.
 const SLICE_WORK: u64 = 10_000;
-/// A snapshot is quicker than replaying this many intervals between snapshots.
-const FAR_INTERVALS: u64 = 4;
+/// A snapshot must save this many times the least work between two. That is about the bodies that may
+/// already be fetched, and more than the chain gains while one comes, so a second is never worth it.
+const SAVED_INTERVALS: u64 = 4;
 /// About what a transfer adds to a body.
 const BODY_BYTES_A_WORK: u64 = 256;
 /// When no peer has given the next body for this long, a snapshot may lead past it.
@@ -33,7 +35,9 @@ impl Fetcher {
             applied_state.install(chain, state)?;
             self.backfill.reset();
         } else if self.snapshot.is_restoring() {
-            if applied_state.height().is_some() && self.is_far(chain, applied_state) {
+            if applied_state.height().is_some()
+                && self.worthwhile_snapshot(chain, applied_state).is_some()
+            {
                 applied_state.unload();
                 self.load_tried_from = None;
             }
@@ -76,25 +80,33 @@ impl Fetcher {
         }
     }
 
-    /// Whether a snapshot would bring the state to the last header sooner than bodies.
-    pub(super) fn is_far(&self, chain: &Chain, applied_state: &AppliedState) -> bool {
+    /// The lowest height from which a snapshot takes fewer bytes than the bodies that lead there, if
+    /// the chain has reached that.
+    pub(super) fn worthwhile_snapshot(
+        &self,
+        chain: &Chain,
+        applied_state: &AppliedState,
+    ) -> Option<Height> {
         let by_length = BLOCK_WORK + self.bodies.usual_bytes() as u64 / BODY_BYTES_A_WORK;
         let block_work = applied_state
             .long_block_work
             .filter(|_| super::has_lean_bodies(chain))
             .unwrap_or(by_length);
         let shown = || applied_state.state().map(|state| (state.height(), state.size()));
-        applied_state.awaits_after().or_else(shown).is_none_or(|(height, size)| {
-            let work = chain.height().since(height).saturating_mul(block_work);
-            work / FAR_INTERVALS > applied_state.snapshots.interval(size)
-        })
+        let Some((height, size)) = applied_state.awaits_after().or_else(shown) else {
+            return Some(Height::GENESIS);
+        };
+        let saved = SAVED_INTERVALS.saturating_mul(applied_state.snapshots.least_work);
+        let blocks = (size.bytes / BODY_BYTES_A_WORK).saturating_add(saved) / block_work;
+        (chain.height().since(height) > blocks).then(|| height.next() + blocks)
     }
 
     pub(super) fn is_stuck(&mut self, chain: &Chain, applied_state: &AppliedState) -> bool {
         let now = self.peers.now();
         let needed = applied_state.base().map(Height::next).filter(|next| *next <= chain.height());
-        let is_coming = |height| {
-            self.peers.arriving().filter_map(Ask::bodies).any(|asked| asked.contains(height))
+        let is_coming = |height: &Height| {
+            self.bodies.length_of(*height).is_some()
+                || self.peers.arriving().filter_map(Ask::bodies).any(|asked| asked.contains(height))
         };
         let same = self.waiting.as_ref().filter(|(at, _)| Some(*at) == needed && !is_coming(at));
         let same = same.copied();
@@ -115,8 +127,9 @@ impl Fetcher {
     ) -> Result<bool, Stop> {
         let mut work = 0;
         while let Some((height, _)) = applied_state.awaits_after()
-            && !(self.is_far(chain, applied_state)
-                && snapshot::choose(chain, &self.peers, height.next()).is_some())
+            && self
+                .worthwhile_snapshot(chain, applied_state)
+                .is_none_or(|lowest| snapshot::choose(chain, &self.peers, lowest).is_none())
         {
             match self.bodies.take(height.next()) {
                 Some(fetched) => {
@@ -124,6 +137,7 @@ impl Fetcher {
                         applied_state.load_fetched(chain, height.next(), body, certificate)
                     })?;
                 }
+                None if self.bodies.length_of(height.next()).is_some() => return Ok(false),
                 None if applied_state.has_loaded_enough() => break,
                 None if self.peers.sources().all(|(_, source)| source.claim <= height) => break,
                 None if self.is_stuck(chain, applied_state) => break,
@@ -139,10 +153,9 @@ impl Fetcher {
     /// Returns the work that `apply` did. A peer whose body it refuses is asked no more.
     fn apply(
         &mut self,
-        fetched: Fetched,
-        apply: impl FnOnce(Body, Option<Certificate>) -> Result<u64, Failure>,
+        Offered { peer, body, certificate, .. }: Offered,
+        apply: impl FnOnce(Hashed, Option<Certificate>) -> Result<u64, Failure>,
     ) -> Result<u64, Stop> {
-        let (body, Fetched { peer, certificate, .. }) = (fetched.decode(), fetched);
         let mut work = 0;
         let applied = body.map_err(Failure::from).and_then(|it| apply(it, certificate));
         if let Some(lie) = Failure::lie(applied.map(|done| work = done))? {
