@@ -8,7 +8,7 @@ use keyturn_crypto::{Hash, Suite};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{DetailsRecord, Encoded, OutcomeKind};
+use crate::{AnnexRecord, DetailsRecord, Encoded, OutcomeKind};
 
 /// An account, as the block at `height` left it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -23,8 +23,12 @@ pub struct AccountRecord {
     /// The suite of its current keys.
     #[schema(value_type = String)]
     pub suite: Suite,
-    /// Whether the chain drops what those keys sign, since none is post-quantum. It still receives.
+    /// Whether the chain drops what those keys sign, since none is post-quantum or it is locked. It still
+    /// receives.
     pub frozen: bool,
+    /// Whether its asset's issuer has locked it.
+    #[serde(default)]
+    pub locked: bool,
     /// How the chain refuses a repeat from protocol version 5 on.
     #[serde(default)]
     pub kind: AccountKind,
@@ -159,6 +163,8 @@ pub struct EntryRecord {
     pub balance: Amount,
     #[serde(flatten)]
     pub details: DetailsRecord,
+    #[serde(flatten)]
+    pub annex: AnnexRecord,
 }
 
 impl From<&Entry> for EntryRecord {
@@ -177,6 +183,7 @@ impl From<&Entry> for EntryRecord {
             reason,
             balance,
             details,
+            annex: entry.annex.as_deref().copied().into(),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! A payment's memo and creation time, as JSON shows them.
 
-use keyturn_chain::Details;
+use keyturn_chain::{Annex, Details, ReasonCode};
+use keyturn_crypto::Hash;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -16,6 +17,29 @@ pub struct DetailsRecord {
     /// When a dated account's payment was created, in milliseconds since 1970.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub created: Option<u64>,
+}
+
+/// What an order of protocol version 7 adds. Each field is left out if it has none.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AnnexRecord {
+    /// To the sealed message that came with it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub commitment: Option<Hash>,
+    /// Why the hold was declined, such as `AC04`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub reason_code: Option<ReasonCode>,
+}
+
+impl From<Option<Annex>> for AnnexRecord {
+    fn from(annex: Option<Annex>) -> Self {
+        match annex {
+            Some(Annex::Message(hash)) => Self { commitment: Some(hash), ..Self::default() },
+            Some(Annex::Declined(code)) => Self { reason_code: Some(code), ..Self::default() },
+            None => Self::default(),
+        }
+    }
 }
 
 impl From<&Details> for DetailsRecord {

@@ -62,7 +62,7 @@ pub enum ErrorCode {
     Stalled,
     /// No outcome came in time. One still may: send the same bytes again.
     Undecided,
-    /// The validators have frozen accounts with the sender's kind of keys.
+    /// The validators have frozen accounts with the sender's kind of keys, or its issuer has locked it.
     Frozen,
     /// The claim's account is not frozen, or no proposal in force grants it these keys.
     NotGranted,
@@ -95,6 +95,14 @@ pub enum ErrorCode {
     /// Another member of the atomic bulk has a used reference or is refused. That member's own result
     /// says which.
     BrokenBulk,
+    /// A message, a deadline, a bulk of holds, a change of the register or a lock came before protocol
+    /// version 7.
+    NeedsVersion7,
+    /// The message is not sealed to a key that its receiver has now. Read the register, and seal it anew
+    /// under the same reference.
+    StaleMessageKey,
+    /// The sender has all the open holds for which there is room. Send the same bytes again later.
+    NoRoomForHold,
 }
 
 impl ErrorCode {
@@ -115,6 +123,9 @@ impl ErrorCode {
             | Self::NeedsVersion4
             | Self::OutOfTurn
             | Self::NeedsVersion5
+            | Self::NeedsVersion7
+            | Self::StaleMessageKey
+            | Self::NoRoomForHold
             | Self::AfterRetired
             | Self::NotDated
             | Self::CreatedAhead

@@ -40,6 +40,9 @@ pub struct HoldRecord {
     /// The digest of the terms to which it is bound.
     #[schema(value_type = Option<String>)]
     pub terms: Option<Hash>,
+    /// The last time at which it can be accepted, in milliseconds since 1970.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deadline: Option<u64>,
     pub height: Height,
     #[schema(value_type = String)]
     pub proof: Encoded<HoldProof>,
@@ -55,6 +58,8 @@ impl HoldRecord {
             pledge: Pledge { sender, reference, receiver, amount, ref details },
             until,
             terms,
+            deadline,
+            ..
         } = proof.hold;
         let (name, height) = (HoldName { sender, reference }, header.height);
         Self {
@@ -65,6 +70,7 @@ impl HoldRecord {
             details: details.into(),
             until,
             terms,
+            deadline,
             height,
             proof: Encoded(proof),
             header: Encoded(header),

@@ -38,6 +38,8 @@ pub const SENT: &str = "/v1/accounts/{id}/sent";
 pub const HOLD: &str = "/v1/holds/{id}";
 /// `POST` a `Vec<TransferId>` for an optional [`HoldProofs`](crate::HoldProofs), both in binary.
 pub const HOLDS: &str = "/v1/holds";
+/// [`RegisterQuery`](crate::RegisterQuery) gives a [`RegisterRecord`](crate::RegisterRecord).
+pub const REGISTER: &str = "/v1/register";
 /// [`Supply`](crate::Supply).
 pub const SUPPLY: &str = "/v1/supply";
 

@@ -1,13 +1,13 @@
 //! Submitting transfers, and their receipts.
 
 use keyturn_chain::{
-    AccountId, Action, Amount, Height, Outcome, Reason, Receipt, Reference, Suspension, Transfer,
-    TransferId,
+    AccountId, Action, Amendment, Amount, Height, Outcome, Purpose, Reason, Receipt, Reference,
+    Suspension, Transfer, TransferId, Verdict,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ApiError, DetailsRecord, Encoded, HoldName, LogRecord};
+use crate::{AnnexRecord, ApiError, DetailsRecord, Encoded, HoldName, LogRecord};
 
 /// Signed transfers, each as the hex of its encoding. Give exactly one of the two fields.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -94,7 +94,7 @@ pub struct TransferSummary {
     #[schema(value_type = String)]
     pub reference: Reference,
     pub action: ActionKind,
-    /// Who is paid, opened or suspended. Null if there is no such account, as is `amount` if there is none.
+    /// Who is paid, told, opened, listed, suspended or locked. Null if there is no such account, as is `amount` if there is none.
     #[schema(value_type = Option<String>)]
     pub receiver: Option<AccountId>,
     #[schema(value_type = Option<String>)]
@@ -107,6 +107,8 @@ pub struct TransferSummary {
     pub hold: Option<HoldName>,
     #[serde(flatten)]
     pub details: DetailsRecord,
+    #[serde(flatten)]
+    pub annex: AnnexRecord,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -125,6 +127,14 @@ pub enum ActionKind {
     Accept,
     Decline,
     Expire,
+    /// A message with no money.
+    Tell,
+    /// A change of the register.
+    Amend,
+    /// A new message key.
+    Publish,
+    Lock,
+    Unlock,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -137,6 +147,8 @@ pub enum OutcomeKind {
     /// These two have given held money back.
     Declined,
     Expired,
+    /// A message with no money is in its receiver's statement.
+    Delivered,
 }
 
 impl OutcomeKind {
@@ -148,6 +160,7 @@ impl OutcomeKind {
             Outcome::Held => (Self::Held, None),
             Outcome::Declined => (Self::Declined, None),
             Outcome::Expired => (Self::Expired, None),
+            Outcome::Delivered => (Self::Delivered, None),
         }
     }
 }
@@ -164,7 +177,9 @@ impl TransferSummary {
             }
             Action::Rekey { .. } => (ActionKind::Rekey, None, None),
             Action::Claim { .. } => (ActionKind::Claim, None, None),
-            Action::Atomic { .. } => return Self::new(&Transfer::bare(order.member(0)), outcome),
+            Action::Atomic { .. } | Action::Dispatch(_) => {
+                return Self::new(&Transfer::bare(order.member(0)), outcome);
+            }
             Action::Cancel => (ActionKind::Cancel, None, None),
             Action::Issue { amount } => (ActionKind::Issue, None, Some(*amount)),
             Action::Redeem { amount } => (ActionKind::Redeem, None, Some(*amount)),
@@ -178,13 +193,51 @@ impl TransferSummary {
             Action::Accept(it) => (ActionKind::Accept, Some(it.receiver), Some(it.amount)),
             Action::Decline(it) => (ActionKind::Decline, Some(it.receiver), Some(it.amount)),
             Action::Expire(it) => (ActionKind::Expire, Some(it.receiver), Some(it.amount)),
+            Action::Message(it) => {
+                let kind = match it.purpose {
+                    Purpose::Pay(_) => ActionKind::Pay,
+                    Purpose::Hold(_) => ActionKind::Hold,
+                    Purpose::Tell => ActionKind::Tell,
+                };
+                (kind, Some(it.receiver), it.purpose.amount())
+            }
+            Action::End(it) => {
+                let kind = if it.verdict == Verdict::Accept {
+                    ActionKind::Accept
+                } else {
+                    ActionKind::Decline
+                };
+                (kind, Some(it.pledge.receiver), Some(it.pledge.amount))
+            }
+            Action::Amend(it) => match **it {
+                Amendment::Add { account, .. } => (ActionKind::Amend, Some(account), None),
+                _ => (ActionKind::Amend, None, None),
+            },
+            Action::Publish(_) => (ActionKind::Publish, None, None),
+            Action::Lock { account, is_locked } => (
+                if *is_locked { ActionKind::Lock } else { ActionKind::Unlock },
+                Some(*account),
+                None,
+            ),
         };
         let (outcome, reason) = OutcomeKind::split(outcome);
         let (id, sender, reference) = (order.id(), order.sender, order.reference);
-        let details = order.payers_details().into();
+        let (details, annex) = (order.payers_details().into(), order.action.annex().into());
         let hold =
             order.pledge(0).map(|it| HoldName { sender: it.sender, reference: it.reference });
-        Self { id, sender, reference, action, receiver, amount, outcome, reason, hold, details }
+        Self {
+            id,
+            sender,
+            reference,
+            action,
+            receiver,
+            amount,
+            outcome,
+            reason,
+            hold,
+            details,
+            annex,
+        }
     }
 }
 

@@ -86,7 +86,8 @@ impl Order {
     /// Whether a member that ends a hold has a memo, which would pass for the payer's own words.
     #[inline]
     pub fn has_memo_on_an_end(&self) -> bool {
-        let count = if self.is_atomic() { self.member_count() } else { 1 };
+        let count =
+            if matches!(self.action, Action::Bulk { .. }) { 0 } else { self.member_count() };
         (0..count).any(|index| !self.label(index).1.memo.is_empty() && self.pledge(index).is_some())
     }
 

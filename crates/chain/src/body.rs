@@ -8,8 +8,8 @@ use keyturn_crypto::{Domain, Hash};
 use crate::control::{Control, Ruling};
 use crate::merkle::{self, Levels};
 use crate::{
-    AccountId, Action, Amount, Header, Height, Outcome, Rejection, Transfer, Witnesses,
-    read_marked, write_marked,
+    AccountId, Action, Amount, EnclosureTrees, Enclosures, Header, Height, Outcome, Rejection,
+    Transfer, Witnesses, read_marked, write_marked,
 };
 
 /// An account as a block leaves it. These anchor statements at any height, with no old state kept.
@@ -30,6 +30,7 @@ pub struct Body {
     /// The hash of the list of batches that the proposal named. Only consensus reads that list.
     pub batches: Hash,
     pub witnesses: Witnesses,
+    pub enclosures: Enclosures,
     pub controls: Vec<(Control, Ruling)>,
     /// From protocol version 3 each is [bare](Transfer::bare), and a bulk stands as its members. The
     /// expiries of holds come last.
@@ -59,6 +60,7 @@ pub struct Contents {
     pub batches: Hash,
     /// `None` before protocol version 3.
     pub witnesses: Option<Tree>,
+    pub enclosures: Option<EnclosureTrees>,
     pub controls: Tree,
     pub transfers: Tree,
     pub postings: Tree,
@@ -102,11 +104,11 @@ impl Body {
             .filter_map(|(Transfer { order, .. }, _)| order.action.new_keys().map(|_| order.sender))
     }
 
-    /// The accounts whose orders the next block may judge otherwise, since they get new keys or are suspended.
+    /// The accounts whose orders the next block may judge otherwise, since they get new keys, or are suspended or locked.
     pub fn rekeyed_or_suspended(&self) -> impl Iterator<Item = AccountId> {
         self.transfers.iter().filter_map(|(Transfer { order, .. }, outcome)| match &order.action {
             _ if *outcome != Outcome::Settled => None,
-            Action::Suspend { account, .. } => Some(*account),
+            Action::Suspend { account, .. } | Action::Lock { account, .. } => Some(*account),
             other => other.new_keys().map(|_| order.sender),
         })
     }
@@ -133,6 +135,7 @@ impl Body {
             clock_ms: self.clock_ms,
             batches: self.batches,
             witnesses,
+            enclosures: self.enclosures.trees(),
             controls: Tree::of(&self.controls),
             transfers,
             postings,
@@ -164,6 +167,12 @@ impl Contents {
 /// Comes before the witnesses of a body or its contents. Before protocol version 3 the number of
 /// control messages stands there, which is never this.
 const WITNESS_MARK: [u8; 4] = [0xff; 4];
+/// Comes after them and before any enclosures, in place of the number of control messages too.
+const ENCLOSURE_MARK: [u8; 4] = (u32::MAX - 1).to_le_bytes();
+
+fn needless_enclosures() -> io::Error {
+    io::Error::other("a block with no deadline and no message has no enclosures")
+}
 
 /// How witnesses that stand apart are encoded.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -180,6 +189,23 @@ impl Body {
         matches!(start, Ok((_, _, WITNESS_MARK, PRUNED)))
     }
 
+    /// The body that has these first fields, and whose encoding goes on with `next` and then in `reader`.
+    pub fn read_after_witnesses(
+        (clock_ms, batches): (u64, Hash),
+        witnesses: Witnesses,
+        next: [u8; 4],
+        reader: &mut impl Read,
+    ) -> io::Result<Self> {
+        let (enclosures, controls): (Option<Enclosures>, _) =
+            read_marked(&mut next.chain(&mut *reader), ENCLOSURE_MARK)?;
+        if enclosures.as_ref().is_some_and(|it| it.is_empty() || witnesses == Witnesses::Inline) {
+            return Err(needless_enclosures());
+        }
+        let (enclosures, (transfers, postings)) =
+            (enclosures.unwrap_or_default(), BorshDeserialize::deserialize_reader(reader)?);
+        Ok(Self { clock_ms, batches, witnesses, enclosures, controls, transfers, postings })
+    }
+
     /// The length of its encoding up to the end of its witnesses.
     pub fn witnesses_end(&self) -> usize {
         borsh::object_length(&UpToWitnesses(self)).expect("counting cannot fail")
@@ -188,7 +214,9 @@ impl Body {
 
 impl BorshSerialize for Body {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (UpToWitnesses(self), &self.controls, &self.transfers, &self.postings).serialize(writer)
+        UpToWitnesses(self).serialize(writer)?;
+        write_marked(writer, ENCLOSURE_MARK, Some(&self.enclosures).filter(|it| !it.is_empty()))?;
+        (&self.controls, &self.transfers, &self.postings).serialize(writer)
     }
 }
 
@@ -208,15 +236,14 @@ impl BorshSerialize for UpToWitnesses<'_> {
 
 impl BorshDeserialize for Body {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (clock_ms, batches) = BorshDeserialize::deserialize_reader(reader)?;
-        let (apart, controls) = read_marked(reader, WITNESS_MARK)?;
+        let start = BorshDeserialize::deserialize_reader(reader)?;
+        let (apart, next): (_, [u8; 4]) = read_marked(reader, WITNESS_MARK)?;
         let witnesses = match apart {
             None => Witnesses::Inline,
             Some(Apart::Kept(list)) => Witnesses::Kept(list),
             Some(Apart::Pruned(tree)) => Witnesses::Pruned(tree),
         };
-        let (transfers, postings) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { clock_ms, batches, witnesses, controls, transfers, postings })
+        Self::read_after_witnesses(start, witnesses, next, reader)
     }
 }
 
@@ -224,6 +251,7 @@ impl BorshSerialize for Contents {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.clock_ms, self.batches).serialize(writer)?;
         write_marked(writer, WITNESS_MARK, self.witnesses)?;
+        write_marked(writer, ENCLOSURE_MARK, self.enclosures)?;
         (self.controls, self.transfers, self.postings).serialize(writer)
     }
 }
@@ -231,8 +259,14 @@ impl BorshSerialize for Contents {
 impl BorshDeserialize for Contents {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (clock_ms, batches) = BorshDeserialize::deserialize_reader(reader)?;
-        let (witnesses, controls) = read_marked(reader, WITNESS_MARK)?;
+        let (witnesses, next): (Option<Tree>, [u8; 4]) = read_marked(reader, WITNESS_MARK)?;
+        let (enclosures, controls): (Option<EnclosureTrees>, _) =
+            read_marked(&mut next.chain(&mut *reader), ENCLOSURE_MARK)?;
+        let is_empty = |it: EnclosureTrees| it.deadlines.size == 0 && it.envelopes.size == 0;
+        if enclosures.is_some_and(|it| is_empty(it) || witnesses.is_none()) {
+            return Err(needless_enclosures());
+        }
         let (transfers, postings) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { clock_ms, batches, witnesses, controls, transfers, postings })
+        Ok(Self { clock_ms, batches, witnesses, enclosures, controls, transfers, postings })
     }
 }

@@ -1,6 +1,6 @@
 //! Bulks: many payments of one sender under one signature.
 
-use crate::{AccountId, Action, Amount, Details, Height, Leg, Order, Pledge, Reference};
+use crate::{AccountId, Action, Amount, Details, Height, Leg, Order, Pledge, Purpose, Reference};
 
 /// One member of a bulk, less the sender and the last valid height that all share.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -66,6 +66,7 @@ impl Order {
         match &self.action {
             Action::Bulk { rest, .. } => 1 + rest.len(),
             Action::Atomic { rest, .. } => 1 + rest.len(),
+            Action::Dispatch(dispatch) => 1 + dispatch.rest().len(),
             _ => 1,
         }
     }
@@ -74,9 +75,10 @@ impl Order {
     /// Unless `index` is below [`Self::member_count`].
     #[inline]
     pub fn member(&self, index: usize) -> Self {
-        let action = match self.pays(index) {
-            Some((&receiver, amount)) => Action::Pay { receiver, amount },
-            None => self.leg(index).map_or_else(|| self.action.clone(), |leg| leg.clone().into()),
+        let action = match (&self.action, self.pays(index)) {
+            (Action::Dispatch(_) | Action::Message(_), _) => self.action_at(index).clone(),
+            (_, Some((&receiver, amount))) => Action::Pay { receiver, amount },
+            _ => self.leg(index).map_or_else(|| self.action.clone(), |leg| leg.clone().into()),
         };
         let (reference, details) = self.label(index);
         Self { reference, life: self.life.clone(), details: details.clone(), action, ..*self }
@@ -95,6 +97,13 @@ impl Order {
                 Some((receiver, *amount))
             }
             (Some(at), Action::Bulk { rest, .. }) => Some((&rest[at].receiver, rest[at].amount)),
+            (_, Action::Dispatch(_) | Action::Message(_)) => match self.action_at(index) {
+                Action::Pay { receiver, amount } => Some((receiver, *amount)),
+                Action::Message(it) if let Purpose::Pay(amount) = it.purpose => {
+                    Some((&it.receiver, amount))
+                }
+                _ => None,
+            },
             _ => match self.leg(index)? {
                 Leg::Pay { receiver, amount } => Some((receiver, *amount)),
                 Leg::Accept(_) => None,
@@ -105,7 +114,8 @@ impl Order {
     /// The hold that the member at `index` ends, if it ends one.
     #[inline]
     pub fn pledge(&self, index: usize) -> Option<&Pledge> {
-        match &self.action {
+        match self.action_at(index) {
+            Action::End(end) => Some(&end.pledge),
             Action::Accept(pledge) | Action::Decline(pledge) | Action::Expire(pledge) => {
                 Some(pledge)
             }
@@ -123,6 +133,7 @@ impl Order {
             (None, _) => (self.reference, &self.details),
             (Some(at), Action::Bulk { rest, .. }) => (rest[at].reference, &rest[at].details),
             (Some(at), Action::Atomic { rest, .. }) => (rest[at].reference, &rest[at].details),
+            (Some(at), Action::Dispatch(it)) => (it.rest()[at].reference, &it.rest()[at].details),
             _ => panic!("only a bulk has a second member"),
         }
     }
@@ -138,6 +149,18 @@ impl Order {
     pub fn names(&self) -> impl Iterator<Item = (Reference, Option<u64>)> + Clone {
         let labels = (0..self.member_count()).map(|index| self.label(index));
         labels.map(|(reference, details)| (reference, details.created))
+    }
+
+    /// Whether an outcome of the member at `index` enters the log, from protocol version 5.
+    #[inline]
+    pub fn is_lasting(&self, index: usize) -> bool {
+        self.label(index).1.created.is_none() && !matches!(self.action_at(index), Action::End(_))
+    }
+
+    /// How many of its members are [lasting](Self::is_lasting).
+    #[inline]
+    pub fn lasting_count(&self) -> usize {
+        (0..self.member_count()).filter(|index| self.is_lasting(*index)).count()
     }
 
     /// `None` unless its action is `Pay`.

@@ -9,7 +9,8 @@ use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, PublicKey, Retired, Ru
 
 use crate::control::BlockSettings;
 use crate::{
-    Epochs, Height, Lineage, Rejection, ValidatorId, Weight, check_ratchet, retires_the_last,
+    Access, Epochs, Height, Lineage, Rejection, ValidatorId, Weight, check_ratchet,
+    retires_the_last,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -60,13 +61,15 @@ const HAS_TERMS: ProtocolVersion = ProtocolVersion(0);
 
 /// Stands in place of the number, to announce the form of protocol version 5.
 const HAS_LINEAGE: u32 = u32::MAX;
+/// Stands there if an [`Access`] that is not open follows that form.
+const HAS_ACCESS: u32 = u32::MAX - 1;
 
 /// What a committee has beside its roster. The protocol version of the committee before it decides.
 #[derive(Debug, Clone, PartialEq, Eq)]
 enum Form {
     Version1,
     Version3(Terms),
-    Version5(Terms, Lineage),
+    Version5(Terms, Lineage, Access),
 }
 
 /// A [`Roster`] and any [`Terms`] and [`Lineage`], with their hash and the total weight worked out.
@@ -95,7 +98,7 @@ impl Committee {
     /// room for `terms` or `lineage`.
     pub fn after(before: ProtocolVersion, roster: Roster, terms: Terms, lineage: Lineage) -> Self {
         if before.has(Rule::Lineage) {
-            Self::of(roster, Form::Version5(terms, lineage))
+            Self::of(roster, Form::Version5(terms, lineage, Access::OPEN))
         } else {
             Self::with_terms(roster, before.has(Rule::LateKeyWindow).then_some(terms))
         }
@@ -104,6 +107,16 @@ impl Committee {
     /// This committee with another roster.
     pub fn with_roster(&self, roster: Roster) -> Self {
         Self::of(roster, self.form.clone())
+    }
+
+    /// This committee with another access. Only a form with a lineage has room for one.
+    pub fn with_access(self, access: Access) -> Self {
+        match self.form {
+            Form::Version5(terms, lineage, ref old) if *old != access => {
+                Self::of(self.roster, Form::Version5(terms, lineage, access))
+            }
+            _ => self,
+        }
     }
 
     fn of(roster: Roster, form: Form) -> Self {
@@ -115,15 +128,21 @@ impl Committee {
     pub fn terms(&self) -> Option<Terms> {
         match self.form {
             Form::Version1 => None,
-            Form::Version3(terms) | Form::Version5(terms, _) => Some(terms),
+            Form::Version3(terms) | Form::Version5(terms, ..) => Some(terms),
         }
     }
 
     pub fn lineage(&self) -> Option<&Lineage> {
         match &self.form {
             Form::Version1 | Form::Version3(_) => None,
-            Form::Version5(_, lineage) => Some(lineage),
+            Form::Version5(_, lineage, _) => Some(lineage),
         }
+    }
+
+    /// Who may read the chain while this is the newest committee.
+    pub fn access(&self) -> &Access {
+        static OPEN: Access = Access::OPEN;
+        if let Form::Version5(.., access) = &self.form { access } else { &OPEN }
     }
 
     /// The schemes that are retired at its heights.
@@ -248,6 +267,12 @@ impl Committee {
             require(self.version.has(Rule::Lineage), "it has a lineage before version 5")?;
             lineage.check(self.version, self.first_height)?;
         }
+        let may_close = self.version.has(Rule::Closure);
+        require(
+            may_close || self.access().is_open(),
+            "it has readers or is closed before version 7",
+        )?;
+        require(self.access().is_valid(), "its readers are too many, out of order or misnamed")?;
         let mut seen = HashSet::new();
         for member in &self.members {
             require(member.weight.is_allowed(), "a weight is outside 1 to 2^40")?;
@@ -280,6 +305,9 @@ impl Committee {
         if let Some(lineage) = self.lineage() {
             lineage
                 .check_succeeds(old.lineage().unwrap_or(&Lineage::default()), self.first_height)?;
+        }
+        if old.access().is_closed && !self.access().is_closed {
+            return Err(Rejection::Handover("it opens a closed network"));
         }
         self.check()?;
         match (self.suite == old.suite, self.retired() == old.retired()) {
@@ -314,8 +342,11 @@ impl BorshSerialize for Committee {
             Form::Version3(terms) => {
                 (number, first_height, HAS_TERMS, terms, version, suite, members).serialize(writer)
             }
-            Form::Version5(terms, lineage) => {
+            Form::Version5(terms, lineage, access) if access.is_open() => {
                 (HAS_LINEAGE, &self.roster, terms, lineage).serialize(writer)
+            }
+            Form::Version5(terms, lineage, access) => {
+                (HAS_ACCESS, &self.roster, terms, lineage, access).serialize(writer)
             }
         }
     }
@@ -324,9 +355,14 @@ impl BorshSerialize for Committee {
 impl BorshDeserialize for Committee {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let number = u32::deserialize_reader(reader)?;
-        if number == HAS_LINEAGE {
+        if number == HAS_LINEAGE || number == HAS_ACCESS {
             let (roster, terms, lineage) = BorshDeserialize::deserialize_reader(reader)?;
-            return Ok(Self::of(roster, Form::Version5(terms, lineage)));
+            let access = match number {
+                HAS_ACCESS => Some(Access::deserialize_reader(reader)?).filter(|it| !it.is_open()),
+                _ => Some(Access::OPEN),
+            };
+            let access = access.ok_or_else(|| io::Error::other("an open access is left out"))?;
+            return Ok(Self::of(roster, Form::Version5(terms, lineage, access)));
         }
         let (first_height, version) = BorshDeserialize::deserialize_reader(reader)?;
         let (terms, version) = match version {

@@ -1,13 +1,15 @@
 //! Statement entries: what one transfer did to one account.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{Domain, Hash};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    AccountId, Action, Amount, Body, Details, Height, Hold, Order, Outcome, Place, Posting,
-    Reference, Transfer, TransferId,
+    AccountId, Action, Amendment, Amount, Annex, Body, Details, Height, Hold, Order, Outcome,
+    Place, Posting, Purpose, Reference, Transfer, TransferId,
 };
 
 /// The account's part in a transfer.
@@ -52,15 +54,44 @@ pub enum Role {
     Debtor,
     /// The counterparty has made a hold for it, or that has ended unpaid.
     Creditor,
+    /// It sent the counterparty a message with no money.
+    Teller,
+    /// The counterparty sent it one.
+    Told,
+    /// It changed its asset's register.
+    Registrar,
+    /// It set its message key.
+    Publisher,
+    /// It locked or unlocked the counterparty.
+    Locker,
+    /// The counterparty locked it.
+    Locked,
+    /// The counterparty lifted that.
+    Unlocked,
+    /// It failed to accept or decline the counterparty's hold with this reference.
+    Answerer,
 }
 
 impl Role {
+    /// That of the entry of an account which is locked, or unlocked.
+    pub fn of_lock(is_locked: bool) -> Self {
+        if is_locked { Self::Locked } else { Self::Unlocked }
+    }
+
     /// Whether the entry is of the account's own order. Only such an entry shows a used reference.
     #[inline]
     pub fn is_senders(self) -> bool {
         !matches!(
             self,
-            Self::Receiver | Self::Suspended | Self::Reinstated | Self::Debtor | Self::Creditor
+            Self::Receiver
+                | Self::Suspended
+                | Self::Reinstated
+                | Self::Debtor
+                | Self::Creditor
+                | Self::Told
+                | Self::Locked
+                | Self::Unlocked
+                | Self::Answerer
         )
     }
 
@@ -81,6 +112,7 @@ pub struct Entry {
     pub transfer: TransferId,
     pub reference: Reference,
     pub details: Details,
+    pub annex: Option<Arc<Annex>>,
     pub role: Role,
     pub counterparty: AccountId,
     /// As ordered. [`Self::change`] says what it did to the balance.
@@ -130,6 +162,7 @@ impl Entry {
             transfer,
             reference,
             details: details.clone(),
+            annex: order.action_at(index).annex().map(Arc::new),
             role,
             counterparty,
             amount,
@@ -212,7 +245,7 @@ impl Order {
     /// The sender's role in the member at `index`.
     #[inline]
     pub fn role(&self, index: usize) -> Role {
-        match &self.action {
+        match self.action_at(index) {
             Action::Atomic { .. } if self.pledge(index).is_some() => Role::Ender,
             Action::Pay { .. } | Action::Bulk { .. } | Action::Atomic { .. } => Role::Payer,
             Action::Open { .. } => Role::Opener,
@@ -223,6 +256,16 @@ impl Order {
             Action::Suspend { .. } => Role::Suspender,
             Action::Hold { .. } => Role::Reserver,
             Action::Accept(_) | Action::Decline(_) | Action::Expire(_) => Role::Ender,
+            Action::Message(message) => match message.purpose {
+                Purpose::Pay(_) => Role::Payer,
+                Purpose::Hold(_) => Role::Reserver,
+                Purpose::Tell => Role::Teller,
+            },
+            Action::End(_) => Role::Answerer,
+            Action::Amend(_) => Role::Registrar,
+            Action::Publish(_) => Role::Publisher,
+            Action::Lock { .. } => Role::Locker,
+            Action::Dispatch(_) => unreachable!("it is no member of another"),
         }
     }
 
@@ -232,12 +275,14 @@ impl Order {
         if let Some((receiver, amount)) = self.pays(index) {
             return (*receiver, amount);
         }
-        match &self.action {
+        match self.action_at(index) {
             Action::Open { keys, amount, kind, asset } => {
                 (AccountId::in_asset(*asset, *kind, keys), *amount)
             }
             Action::Issue { amount } | Action::Redeem { amount } => (self.sender, *amount),
-            Action::Suspend { account, .. } => (*account, Amount(0)),
+            Action::Suspend { account, .. } | Action::Lock { account, .. } => (*account, Amount(0)),
+            Action::Amend(it) if let Amendment::Add { account, .. } = **it => (account, Amount(0)),
+            Action::Message(it) => (it.receiver, it.purpose.amount().unwrap_or_default()),
             Action::Hold { receiver, amount, .. } => (*receiver, *amount),
             _ => self.pledge(index).map_or((self.sender, Amount(0)), |it| (it.receiver, it.amount)),
         }
@@ -245,20 +290,29 @@ impl Order {
 
     /// Every account to which it can give an entry, perhaps twice. It must be no bulk.
     pub fn accounts(&self) -> impl Iterator<Item = AccountId> + use<> {
-        let named = self.parties(Outcome::Settled).into_iter().flatten();
-        named.map(|(account, _)| account).filter(|account| *account != Hold::CHAIN)
+        let [_, others @ ..] = self.parties(Outcome::Settled);
+        let others = others.into_iter().flatten().map(|(account, _)| account);
+        std::iter::once(self.sender).chain(others).filter(|account| *account != Hold::CHAIN)
     }
 
     /// Who gets an entry if it has `outcome`, in order.
     fn parties(&self, outcome: Outcome) -> [Option<(AccountId, Role)>; 3] {
-        let own = (outcome != Outcome::Expired).then(|| (self.sender, self.role(0)));
+        let has_own = match self.action {
+            Action::End(_) => outcome.is_rejected(),
+            _ => outcome != Outcome::Expired,
+        };
+        let own = has_own.then(|| (self.sender, self.role(0)));
         let other = match self.action {
             _ if outcome.is_rejected() => return [own, None, None],
             Action::Rekey { .. }
             | Action::Claim { .. }
             | Action::Cancel
             | Action::Issue { .. }
-            | Action::Redeem { .. } => None,
+            | Action::Redeem { .. }
+            | Action::Amend(_)
+            | Action::Publish(_) => None,
+            Action::Lock { is_locked, .. } => Some(Role::of_lock(is_locked)),
+            _ if outcome == Outcome::Delivered => Some(Role::Told),
             Action::Suspend { suspension, .. } => Some(suspension.role()),
             _ => Some(if outcome == Outcome::Settled { Role::Receiver } else { Role::Creditor }),
         };

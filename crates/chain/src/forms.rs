@@ -10,13 +10,16 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AccountKind, Action, Details, Entry, Life, Order, Payment, Witness, read_marked, write_marked,
+    AccountKind, Action, Annex, BadDispatch, Details, Entry, Life, Order, Payment, Witness,
+    read_marked, write_marked,
 };
 
 /// Comes before an order's `after`. No action starts with it.
 const AFTER_MARK: u8 = 0xff;
 /// Comes before what version 5 adds to an order or an entry. No action or role starts with it.
 const V5_MARK: u8 = 0xfe;
+/// Comes before an entry's annex. No role starts with it.
+const ANNEX_MARK: u8 = 0xfd;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Form {
@@ -96,6 +99,12 @@ impl Form {
             Action::Decline(pledge) => (12_u8, pledge).serialize(writer),
             Action::Expire(pledge) => (13_u8, pledge).serialize(writer),
             Action::Atomic { leg, rest } => (14_u8, leg, rest).serialize(writer),
+            Action::Message(message) => (15_u8, message).serialize(writer),
+            Action::End(end) => (16_u8, end).serialize(writer),
+            Action::Dispatch(dispatch) => (17_u8, dispatch).serialize(writer),
+            Action::Amend(amendment) => (18_u8, amendment).serialize(writer),
+            Action::Publish(publication) => (19_u8, publication).serialize(writer),
+            Action::Lock { account, is_locked } => (20_u8, account, is_locked).serialize(writer),
         }
     }
 
@@ -131,8 +140,27 @@ impl Form {
             12 => Action::Decline(read(reader)?),
             13 => Action::Expire(read(reader)?),
             14 => Action::Atomic { leg: read(reader)?, rest: read_list(reader, read)?.into() },
+            15 => Action::Message(read(reader)?),
+            16 => Action::End(read(reader)?),
+            17 => Action::Dispatch(read(reader)?),
+            18 => Action::Amend(read(reader)?),
+            19 => Action::Publish(read(reader)?),
+            20 => Action::Lock { account: read(reader)?, is_locked: read(reader)? },
             _ => return Err(invalid("the order's action is unknown")),
         })
+    }
+}
+
+pub(crate) fn write_member_action(action: &Action, writer: &mut impl Write) -> io::Result<()> {
+    Form::V5.write_action(action, writer)
+}
+
+/// The action of a dispatch's member. One that is itself a dispatch is refused unread, so that no input
+/// nests deeply.
+pub(crate) fn read_member_action(reader: &mut impl Read) -> io::Result<Action> {
+    match read(reader)? {
+        17 => Err(io::Error::other(BadDispatch::Action)),
+        tag => Form::V5.read_action(tag, reader),
     }
 }
 
@@ -190,6 +218,9 @@ impl BorshSerialize for Witness {
             Self::Single(signatures) => (0_u8, signatures).serialize(writer),
             Self::Rekey { signatures, proof } => (1_u8, signatures, proof).serialize(writer),
             Self::Atomic { signatures, members } => (4_u8, signatures, members).serialize(writer),
+            Self::Dispatch { signatures, members, dropped, unused } => {
+                (5_u8, signatures, members, dropped, unused).serialize(writer)
+            }
             Self::Bulk { signatures, members, dropped } => {
                 let form = Form::of(dropped.iter().map(|(_, payment)| payment));
                 let tag: u8 = if form == Form::Early { 2 } else { 3 };
@@ -211,6 +242,10 @@ impl BorshDeserialize for Witness {
             2 => Form::Early,
             3 => Form::V5,
             4 => return Ok(Self::Atomic { signatures: read(reader)?, members: read(reader)? }),
+            5 => {
+                let (signatures, members, dropped, unused) = read(reader)?;
+                return Ok(Self::Dispatch { signatures, members, dropped, unused });
+            }
             _ => return Err(invalid("the kind of witness is unknown")),
         };
         let (signatures, members) = read(reader)?;
@@ -225,6 +260,7 @@ impl BorshSerialize for Entry {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.height, self.position, &self.transfer, &self.reference).serialize(writer)?;
         write_marked(writer, [V5_MARK], Some(&self.details).filter(|it| !it.is_none()))?;
+        write_marked(writer, [ANNEX_MARK], self.annex.as_deref())?;
         (self.role, &self.counterparty, self.amount, self.outcome, self.balance).serialize(writer)
     }
 }
@@ -232,7 +268,9 @@ impl BorshSerialize for Entry {
 impl BorshDeserialize for Entry {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (height, position, transfer, reference) = read(reader)?;
-        let (marked, role): (Option<Details>, _) = read_marked(reader, [V5_MARK])?;
+        let (marked, next): (Option<Details>, u8) = read_marked(reader, [V5_MARK])?;
+        let (annex, role): (Option<Annex>, _) =
+            read_marked(&mut [next].chain(&mut *reader), [ANNEX_MARK])?;
         let (form, details) = (Form::v5_if(marked.is_some()), marked.unwrap_or_default());
         form.require(|| Form::v5_if(!details.is_none()))?;
         let (counterparty, amount, outcome, balance) = read(reader)?;
@@ -242,6 +280,7 @@ impl BorshDeserialize for Entry {
             transfer,
             reference,
             details,
+            annex: annex.map(Arc::new),
             role,
             counterparty,
             amount,
@@ -258,7 +297,7 @@ fn read<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
 
 /// A list of a bulk's members. Its count comes from outside, so it reserves room for no more than a
 /// bulk may have.
-fn read_list<R: Read, T>(
+pub(crate) fn read_list<R: Read, T>(
     reader: &mut R,
     item: impl Fn(&mut R) -> io::Result<T>,
 ) -> io::Result<Vec<T>> {

@@ -1,19 +1,22 @@
 //! The genesis of a network.
 
+use std::io;
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, Signable, Signatures, Signer, Suite};
+use keyturn_crypto::{
+    Domain, Hash, Keys, ProtocolVersion, Rule, Signable, Signatures, Signer, Suite,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::committee::Terms;
 use crate::control::BlockSettings;
 use crate::{
-    Amount, Committee, Epochs, Format, Height, Lineage, Member, Rejection, Roster, ValidatorId,
-    Weight,
+    Access, Amount, Committee, Epochs, Format, Height, Lineage, Member, Rejection, Roster,
+    ValidatorId, Weight,
 };
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
     pub format: Format,
@@ -31,6 +34,65 @@ pub struct Genesis {
     /// A founder's id is its place in this list.
     pub validators: Vec<Founder>,
     pub accounts: Allocation,
+    /// It is open before protocol version 7, whose encoding has no place for it.
+    #[serde(default, skip_serializing_if = "Access::is_open")]
+    pub access: Access,
+}
+
+impl BorshSerialize for Genesis {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self {
+            format,
+            name,
+            time_ms,
+            epoch_blocks,
+            block_ms,
+            window_blocks,
+            max_block_bytes,
+            version,
+            suite,
+            validators,
+            accounts,
+            access,
+        } = self;
+        let settings = (time_ms, epoch_blocks, block_ms, window_blocks, max_block_bytes);
+        borsh::to_writer(
+            &mut *writer,
+            &(format, name, settings, version, suite, validators, accounts),
+        )?;
+        if version.has(Rule::Closure) { borsh::to_writer(writer, access) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for Genesis {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (format, name, settings, version, suite, validators, accounts): (
+            _,
+            _,
+            _,
+            ProtocolVersion,
+            _,
+            _,
+            _,
+        ) = BorshDeserialize::deserialize_reader(reader)?;
+        let (time_ms, epoch_blocks, block_ms, window_blocks, max_block_bytes) = settings;
+        let access = version.has(Rule::Closure).then(|| Access::deserialize_reader(reader));
+        let access = access.transpose()?.unwrap_or_default();
+        Ok(Self {
+            format,
+            name,
+            time_ms,
+            epoch_blocks,
+            block_ms,
+            window_blocks,
+            max_block_bytes,
+            version,
+            suite,
+            validators,
+            accounts,
+            access,
+        })
+    }
 }
 
 /// A validator of the first committee.
@@ -95,6 +157,7 @@ impl Genesis {
             suite: Suite::CLASSICAL,
             validators,
             accounts,
+            access: Access::OPEN,
         }
     }
 
@@ -132,6 +195,7 @@ impl Genesis {
         };
         let terms = Terms { blocks: self.first_block_settings(), late_keys_until: None };
         Committee::after(self.version, roster, terms, Lineage::default())
+            .with_access(self.access.clone())
     }
 
     pub fn check(&self) -> Result<(), Rejection> {
@@ -153,6 +217,10 @@ impl Genesis {
             return Err(Rejection::Genesis(
                 "name must be 1 to 64 bytes of printable text".to_owned(),
             ));
+        }
+        if !self.access.is_open() && !self.version.has(Rule::Closure) {
+            let cause = "only a network of protocol version 7 can be closed or have readers";
+            return Err(Rejection::Genesis(cause.to_owned()));
         }
         let committee = self.committee();
         committee.check()?;

@@ -3,6 +3,8 @@
 //! [`Schedule`] is the one function from a height to its committee, and the only source of a
 //! [`Verified`] vote, certificate or header.
 
+mod access;
+mod agent;
 mod asset;
 mod atomic;
 mod body;
@@ -12,9 +14,12 @@ mod checkpoint;
 mod committee;
 pub mod control;
 mod details;
+mod dispatch;
+mod enclosure;
 mod encoding;
 mod entry;
 mod evidence;
+mod fact;
 mod floor;
 mod forms;
 mod genesis;
@@ -28,10 +33,12 @@ mod lineage;
 mod log;
 mod long;
 pub mod merkle;
+mod message;
 mod page;
 mod proof_file;
 mod ratchet;
 mod receipt;
+mod register;
 mod rejection;
 mod run;
 mod schedule;
@@ -46,6 +53,8 @@ mod units;
 mod vote;
 mod witness;
 
+pub use access::{Access, AccessChange, Reader};
+pub use agent::{Agent, BadAgent};
 pub use asset::{
     Asset, AssetCode, AssetId, AssetTerms, AssetsProof, BadAssetCode, NewAsset, Suspension,
 };
@@ -56,9 +65,12 @@ pub use certificate::Certificate;
 pub use checkpoint::{Checkpoint, CheckpointStatus, Checkpoints};
 pub use committee::{Committee, Member, Roster};
 pub use details::{Details, Memo, MemoTooLong};
+pub use dispatch::{BadDispatch, Capsule, Dispatch, Item, Part};
+pub use enclosure::{EnclosureTrees, Enclosures, Envelope, EnvelopeProof};
 pub use encoding::{FORMAT_VERSION, Format, decode, encode, read_marked, write_marked};
 pub use entry::{Entry, Role};
 pub use evidence::{Ancestry, Evidence};
+pub use fact::{Fact, Inclusion, LogFact};
 pub use floor::{Floor, Rise};
 pub use genesis::{Allocation, Founder, Genesis};
 pub use handover::{Handover, HandoverDiff};
@@ -70,10 +82,15 @@ pub use light::{Distrust, Support, Trust};
 pub use lineage::Lineage;
 pub use log::{Fate, LogEntry, LogKey, LogProof, LogReceipt, LogSummary};
 pub use long::Life;
+pub use message::{Annex, BadReasonCode, End, Message, Purpose, ReasonCode, Verdict};
 pub use page::{Anchor, ProvedEntries, StatementPage};
 pub use proof_file::{ProofFile, Subject};
 pub use ratchet::{check_ratchet, retires_the_last};
 pub use receipt::Receipt;
+pub use register::{
+    Amendment, Listing, Mailbox, Outline, Publication, Register, RegisterProof, RegistersSummary,
+    Row,
+};
 pub use rejection::Rejection;
 pub use run::{CheckedRun, HeaderRun};
 pub use schedule::{Era, Schedule, Verified};

@@ -49,14 +49,15 @@ impl std::hash::Hash for LogKey {
     }
 }
 
-/// The one use of a lasting reference.
+/// The one use of a lasting reference, or from protocol version 7 the end of a lasting hold.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct LogEntry {
     pub key: LogKey,
     pub height: Height,
     /// The transfer's place in its block.
     pub position: u32,
-    /// It is also the digest of the payment: see [`Self::is_of`].
+    /// It is also the digest of the payment: see [`Self::is_of`]. The [end of a hold](Self::of_end) has
+    /// no id here.
     pub transfer: TransferId,
     pub outcome: Outcome,
 }
@@ -72,10 +73,10 @@ impl LogEntry {
     /// Whether `order`, which is no bulk, is an attempt at the payment that this entry records. The id
     /// shows how long that payment lived, which is all in which two attempts may differ.
     pub fn is_of(&self, order: &Order) -> bool {
-        self.attempt_at(order).id() == self.transfer
+        !self.key.is_of_end() && self.attempt_at(order).id() == self.transfer
     }
 
-    fn attempt_at(&self, order: &Order) -> Order {
+    pub(crate) fn attempt_at(&self, order: &Order) -> Order {
         let life = if self.transfer.is_long() { Life::Long } else { Life::Window };
         Order { last_valid: self.transfer.last_valid(), life, ..order.clone() }
     }
@@ -152,7 +153,7 @@ impl LogProof {
     pub fn fate_of(&self, order: &Order) -> Option<Fate> {
         let is_named =
             (order.sender, order.reference) == (self.sender_id(), self.entry.key.reference);
-        (is_named && order.details.created.is_none()).then(|| match self.entry.outcome {
+        (is_named && order.is_lasting(0)).then(|| match self.entry.outcome {
             Outcome::Rejected(Reason::Cancelled) => Fate::Cancelled,
             outcome if self.entry.is_of(order) => Fate::Own(outcome),
             _ => Fate::Conflict,

@@ -10,7 +10,6 @@ use crate::{
 
 /// Ties an account's count and running hash of entries to a header.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-#[expect(clippy::large_enum_variant, reason = "a page has only one")]
 pub enum Anchor {
     /// In a block that gave the account an entry.
     Posting { posting: Posting, position: u32, path: Vec<Hash>, contents: Contents },

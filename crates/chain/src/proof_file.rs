@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::Hash;
 
 use crate::{
-    Distrust, Format, Handover, Header, LogReceipt, Receipt, Rejection, Support, Trust, Verified,
-    decode, encode,
+    Distrust, Format, Handover, Header, LogFact, LogReceipt, Receipt, Rejection, Support, Trust,
+    Verified, decode, encode,
 };
 
 const MAGIC: [u8; 8] = *b"KTNPROOF";
@@ -16,6 +16,7 @@ pub enum Subject {
     Block(Box<Header>),
     Transfer(Box<Receipt>),
     Logged(Box<LogReceipt>),
+    Fact(Box<LogFact>),
 }
 
 /// In a file, its encoding follows the magic `KTNPROOF` and the format version.
@@ -38,6 +39,7 @@ impl Subject {
             Self::Block(header) => header,
             Self::Transfer(receipt) => &receipt.header,
             Self::Logged(receipt) => &receipt.header,
+            Self::Fact(fact) => &fact.header,
         }
     }
 
@@ -47,6 +49,7 @@ impl Subject {
             Self::Block(_) => Ok(()),
             Self::Transfer(receipt) => receipt.check_inclusion(),
             Self::Logged(receipt) => receipt.check(),
+            Self::Fact(fact) => fact.check(),
         }
     }
 }
@@ -95,15 +98,27 @@ impl ProofFile {
             }
             let first = self.handovers.first().map(|handover| handover.committee.number);
             if let Some(first @ 2..) = first {
-                return self.trust_from_checkpoint(trust, first)?.verify(header, &self.support);
+                return self.verify_certified(&mut self.trust_from_checkpoint(trust, first)?);
             }
             let mut schedule = trust.schedule().clone();
             for handover in self.handovers.iter().skip(schedule.newest().number as usize) {
                 schedule.hand_over(handover)?;
             }
             trust.adopt(schedule)?;
+            return self.verify_certified(trust);
         }
         trust.verify(header, &self.support)
+    }
+
+    /// A receipt that an earlier release refused for its unknown outcome stays refused.
+    fn verify_certified(&self, trust: &mut Trust) -> Result<Verified<Header>, Distrust> {
+        let header = trust.verify(self.subject.header(), &self.support)?;
+        let version = trust.schedule().committee_at(header.height).version;
+        if matches!(&self.subject, Subject::Transfer(receipt) if !receipt.outcome.fits(version)) {
+            let cause = format!("its outcome is unknown in protocol version {version}");
+            return Err(Rejection::Malformed(cause).into());
+        }
+        Ok(header)
     }
 
     /// The trust for a short file alone: its schedule starts late, so no verifier keeps it.

@@ -42,14 +42,40 @@ pub enum Standing {
 }
 
 /// An account under protocol version 5, beside its posting and keys.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Profile {
     pub memory: Memory,
     pub logged: EpochCount,
     pub asset: AssetId,
     pub suspension: Suspension,
+    /// Whether its issuer has it count as frozen.
+    pub is_locked: bool,
     /// The money in its open holds, which its balance leaves out.
     pub held: Amount,
+}
+
+/// A locked account has this added to the byte of its suspension.
+const LOCKED: u8 = 4;
+
+impl BorshSerialize for Profile {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let restraints = self.suspension as u8 + LOCKED * u8::from(self.is_locked);
+        BorshSerialize::serialize(
+            &(&self.memory, self.logged, self.asset, restraints, self.held),
+            writer,
+        )
+    }
+}
+
+impl BorshDeserialize for Profile {
+    #[inline]
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (memory, logged, asset, restraints, held): (_, _, _, u8, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let suspension = Suspension::try_from_slice(&[restraints & !LOCKED])?;
+        Ok(Self { memory, logged, asset, suspension, is_locked: restraints & LOCKED != 0, held })
+    }
 }
 
 /// What an account's leaf remembers of its past orders.
@@ -95,6 +121,7 @@ impl Profile {
             logged: EpochCount::default(),
             asset,
             suspension: Suspension::None,
+            is_locked: false,
             held: Amount(0),
         }
     }
@@ -118,6 +145,11 @@ impl Standing {
     #[inline]
     pub fn suspension(&self) -> Suspension {
         if let Self::V5(profile) = self { profile.suspension } else { Suspension::None }
+    }
+
+    #[inline]
+    pub fn is_locked(&self) -> bool {
+        matches!(self, Self::V5(Profile { is_locked: true, .. }))
     }
 
     /// The money in the account's open holds.

@@ -1,13 +1,13 @@
 //! What the state root covers, and proofs of accounts against it.
 
-use std::io;
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{Domain, Hash, Owner, Suite};
 
 use crate::{
-    Header, Height, LogSummary, Posting, Profile, Rejection, Sent, Standing, Tree, read_marked,
-    write_marked,
+    Header, Height, LogSummary, Posting, Profile, RegistersSummary, Rejection, Sent, Standing,
+    Tree, read_marked, write_marked,
 };
 
 /// One leaf of the tree of accounts, unless its [`ShortAccount`] stands there.
@@ -87,28 +87,34 @@ pub struct StateSummary {
     pub clock: Hash,
 }
 
-/// The money that a state of protocol version 5 counts outside its accounts.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// What a state of protocol version 5 keeps outside its accounts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct BooksSummary {
     /// The [digest](crate::Asset::digest) of all assets with their supplies.
     pub assets: Hash,
     /// The slots of the open holds.
     pub holds: Tree,
+    /// `None` until a block of protocol version 7 has been executed.
+    pub registers: Option<RegistersSummary>,
 }
 
 impl BorshSerialize for StateSummary {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { log, books, height, accounts, key_widths, references, governance, clock } = self;
-        write_marked(writer, Self::LOG_MARK, log.zip(*books))?;
+        let marked = log.zip(*books).map(|(log, books)| (log, books.assets, books.holds));
+        write_marked(writer, Self::LOG_MARK, marked)?;
+        write_marked(writer, RegistersSummary::MARK, self.registers())?;
         (height, accounts, key_widths, references, governance, clock).serialize(writer)
     }
 }
 
 impl BorshDeserialize for StateSummary {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (marked, (height, accounts, key_widths, references, governance, clock)) =
-            read_marked(reader, Self::LOG_MARK)?;
-        let (log, books) = Option::unzip(marked);
+        let (marked, registers, height) = Self::read_marks(reader)?;
+        let (accounts, key_widths, references, governance, clock) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let split = |(log, assets, holds)| (log, BooksSummary { assets, holds, registers });
+        let (log, books) = Option::unzip(marked.map(split));
         Ok(Self { log, books, height, accounts, key_widths, references, governance, clock })
     }
 }
@@ -116,6 +122,22 @@ impl BorshDeserialize for StateSummary {
 impl StateSummary {
     /// Comes before the log. A state with none has its height there, which is never this.
     pub const LOG_MARK: [u8; 8] = [0xff; 8];
+
+    /// Reads what protocol versions 5 and 7 put before the height of a state or a manifest, and that height.
+    pub fn read_marks<V5: BorshDeserialize, V7: BorshDeserialize>(
+        reader: &mut impl Read,
+    ) -> io::Result<(Option<V5>, Option<V7>, Height)> {
+        let (first, next): (_, [u8; 8]) = read_marked(reader, Self::LOG_MARK)?;
+        if first.is_none() {
+            return Ok((None, None, Height::try_from_slice(&next)?));
+        }
+        let (second, height) = read_marked(&mut next.chain(reader), RegistersSummary::MARK)?;
+        Ok((first, second, height))
+    }
+
+    pub fn registers(&self) -> Option<RegistersSummary> {
+        self.books?.registers
+    }
 
     pub fn root(&self) -> Hash {
         Hash::of(Domain::new("keyturn/1/state"), self)

@@ -15,7 +15,8 @@ use crate::control::GrantPath;
 use crate::forms::Form;
 use crate::long::life_blocks;
 use crate::{
-    AccountKind, Amount, AssetCode, Details, Height, Leg, Life, Payment, Pledge, Step, Suspension,
+    AccountKind, Amendment, Amount, AssetCode, Details, Dispatch, End, Height, Leg, Life, Message,
+    Payment, Pledge, Publication, Step, Suspension,
 };
 
 hex_bytes!(
@@ -153,6 +154,19 @@ pub enum Action {
         leg: Leg,
         rest: Arc<[Step]>,
     },
+    /// Commits to a sealed message, and may pay or hold. It is signed only as a member of a dispatch.
+    Message(Arc<Message>),
+    End(Arc<End>),
+    Dispatch(Arc<Dispatch>),
+    /// The issuer changes its asset's register.
+    Amend(Arc<Amendment>),
+    /// The sender sets its message key.
+    Publish(Arc<Publication>),
+    /// The issuer has an account of its asset count as frozen from the next block on, or no longer.
+    Lock {
+        account: AccountId,
+        is_locked: bool,
+    },
 }
 
 impl Action {
@@ -164,7 +178,7 @@ impl Action {
     /// Whether it stands for members, and so has no id or outcome of its own.
     #[inline]
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Bulk { .. } | Self::Atomic { .. })
+        matches!(self, Self::Bulk { .. } | Self::Atomic { .. } | Self::Dispatch(_))
     }
 
     /// The keys that it gives to an account.
@@ -186,11 +200,14 @@ impl Action {
     }
 
     /// Whether it enters the log, and has no `created`, in a dated account too. So no floor can keep a
-    /// stolen key in force, or stop an issuer.
+    /// stolen key in force, or stop an issuer, and every message counts toward its sender's limit.
     #[inline]
     pub fn is_always_lasting(&self) -> bool {
-        self.new_keys().is_some()
-            || matches!(self, Self::Issue { .. } | Self::Redeem { .. } | Self::Suspend { .. })
+        match self {
+            Self::Issue { .. } | Self::Redeem { .. } | Self::Suspend { .. } => true,
+            Self::Amend(_) | Self::Publish(_) | Self::Lock { .. } | Self::Message(_) => true,
+            other => other.new_keys().is_some(),
+        }
     }
 }
 
@@ -273,6 +290,8 @@ impl Order {
     #[inline]
     pub fn since(&self) -> ProtocolVersion {
         let rule = match &self.action {
+            Action::Message(_) | Action::End(_) | Action::Dispatch(_) => Rule::CreditTransfers,
+            Action::Amend(_) | Action::Publish(_) | Action::Lock { .. } => Rule::Registers,
             _ if self.form() == Form::V5 => Rule::LastingReferences,
             _ if self.after().is_some() => Rule::LongOrders,
             action if matches!(action.keys(), Some(Owner::Joint(_))) => Rule::JointAccounts,
@@ -365,11 +384,22 @@ pub enum Outcome {
     /// These two have given held money back.
     Declined,
     Expired,
+    /// A message with no money is in its receiver's statement.
+    Delivered,
 }
 
 impl Outcome {
     pub fn is_rejected(self) -> bool {
         matches!(self, Self::Rejected(_))
+    }
+
+    /// Whether a block of `version` can have it, as far as protocol version 7 has added to these.
+    pub fn fits(self, version: ProtocolVersion) -> bool {
+        let is_new = match self {
+            Self::Rejected(reason) => reason as u8 >= Reason::Late as u8,
+            other => other == Self::Delivered,
+        };
+        !is_new || version.has(Rule::CreditTransfers)
     }
 
     /// Its form in the log. Those of holds count down from the top, so that reasons can be added.
@@ -381,16 +411,18 @@ impl Outcome {
             Self::Held => 255,
             Self::Declined => 254,
             Self::Expired => 253,
+            Self::Delivered => 252,
         }
     }
 
-    /// No log has an expiry.
     #[inline]
     pub fn from_byte(byte: u8) -> io::Result<Self> {
         match byte {
             0 => Ok(Self::Settled),
             255 => Ok(Self::Held),
             254 => Ok(Self::Declined),
+            253 => Ok(Self::Expired),
+            252 => Ok(Self::Delivered),
             _ => Reason::try_from_slice(&[byte - 1]).map(Self::Rejected),
         }
     }
@@ -464,4 +496,16 @@ pub enum Reason {
     BulkFailed,
     #[error("the sender's balance is too low for the whole of its atomic bulk")]
     BulkUnfunded,
+    #[error("the block's time is past the deadline")]
+    Late,
+    #[error("the agent has had another account, and the order does not allow a move")]
+    AgentMoved,
+    #[error("the register has no such listing")]
+    UnknownAgent,
+    #[error("the register has no room for another listing, or for this account's message key")]
+    RegisterFull,
+    #[error("the register has another secret for the account")]
+    OtherSecret,
+    #[error("the issuer has locked the account, or the one that made the hold")]
+    Locked,
 }

@@ -2,7 +2,10 @@
 
 use keyturn_crypto::{Signatures, Suite};
 
-use crate::{Action, Body, Order, Payment, Transfer, Tree};
+use crate::dispatch::capsule_places;
+use crate::{
+    Action, Body, Capsule, Enclosures, Envelope, Item, Order, Outcome, Payment, Transfer, Tree,
+};
 
 /// Where a body has the signatures of its transfers.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -35,6 +38,13 @@ pub enum Witness {
         signatures: Signatures,
         members: u32,
     },
+    /// As a bulk's. It also keeps the capsules that are `unused`, since all their messages were dropped.
+    Dispatch {
+        signatures: Signatures,
+        members: u32,
+        dropped: Vec<(u32, Item)>,
+        unused: Vec<Capsule>,
+    },
 }
 
 impl Witnesses {
@@ -49,17 +59,26 @@ impl Witnesses {
 }
 
 impl Witness {
-    /// The witness of a transfer whose members all have outcomes, but for `dropped`.
-    pub fn of(Transfer { order, signatures }: &Transfer, dropped: Vec<(u32, Payment)>) -> Self {
-        let signatures = signatures.clone();
+    /// The witness of a transfer whose members all have outcomes, but for those at the rising places `dropped`.
+    pub fn of(Transfer { order, signatures }: &Transfer, dropped: Vec<u32>) -> Self {
+        let (signatures, members) = (signatures.clone(), order.member_count() as u32);
         match &order.action {
             Action::Bulk { .. } => {
-                Self::Bulk { signatures, members: order.member_count() as u32, dropped }
+                let payment = |place: u32| Some((place, order.member(place as usize).payment()?));
+                let dropped = dropped.into_iter().filter_map(payment).collect();
+                Self::Bulk { signatures, members, dropped }
+            }
+            Action::Dispatch(dispatch) => {
+                let mut unused = Vec::from_iter(dispatch.capsules().iter().map(Some));
+                let listed = (0..members).filter(|place| dropped.binary_search(place).is_err());
+                let used = listed.filter_map(|place| dispatch.capsule_place(place as usize));
+                used.for_each(|place| unused[place] = None);
+                let dropped = dropped.into_iter().map(|at| (at, order.item(at as usize))).collect();
+                let unused = unused.into_iter().flatten().cloned().collect();
+                Self::Dispatch { signatures, members, dropped, unused }
             }
             Action::Rekey { proof, .. } => Self::Rekey { signatures, proof: proof.clone() },
-            Action::Atomic { .. } => {
-                Self::Atomic { signatures, members: order.member_count() as u32 }
-            }
+            Action::Atomic { .. } => Self::Atomic { signatures, members },
             _ => Self::Single(signatures),
         }
     }
@@ -68,7 +87,8 @@ impl Witness {
         let (Self::Single(signatures)
         | Self::Rekey { signatures, .. }
         | Self::Bulk { signatures, .. }
-        | Self::Atomic { signatures, .. }) = self;
+        | Self::Atomic { signatures, .. }
+        | Self::Dispatch { signatures, .. }) = self;
         signatures
     }
 
@@ -76,12 +96,13 @@ impl Witness {
         let (Self::Single(signatures)
         | Self::Rekey { signatures, .. }
         | Self::Bulk { signatures, .. }
-        | Self::Atomic { signatures, .. }) = self;
+        | Self::Atomic { signatures, .. }
+        | Self::Dispatch { signatures, .. }) = self;
         signatures
     }
 
     /// Puts the signed transfer together from the next of the `listed` orders.
-    fn join<'a>(&self, listed: &mut impl Iterator<Item = &'a Order>) -> Option<Transfer> {
+    fn join(&self, listed: &mut Listed<'_>) -> Option<Transfer> {
         let first = listed.next()?;
         let order = match (self, &first.action) {
             (Self::Single(_), _) => first.clone(),
@@ -95,6 +116,12 @@ impl Witness {
                     (0..*members).map(|_| listed.next()?.step()).collect::<Option<_>>()?;
                 let bulk = Order::atomic(first.sender, first.last_valid, &steps)?;
                 Order { life: first.life.clone(), ..bulk }
+            }
+            (Self::Dispatch { members, dropped, unused, .. }, _) => {
+                listed.position -= 1;
+                let (items, capsules) = listed.next_dispatch(*members, dropped, unused)?;
+                let dispatch = Order::dispatch(first.sender, first.last_valid, items, capsules);
+                Order { life: first.life.clone(), ..dispatch.ok()? }
             }
             (Self::Bulk { members, dropped, .. }, _) => {
                 let mut listed = std::iter::once(first).chain(listed);
@@ -113,6 +140,66 @@ impl Witness {
     }
 }
 
+/// Goes through the orders that a body lists, and through its envelopes.
+struct Listed<'a> {
+    orders: &'a [(Transfer, Outcome)],
+    /// That of the next order.
+    position: u32,
+    enclosures: &'a Enclosures,
+    envelopes: std::slice::Iter<'a, Envelope>,
+}
+
+impl<'a> Iterator for Listed<'a> {
+    type Item = &'a Order;
+
+    fn next(&mut self) -> Option<&'a Order> {
+        let (transfer, _) = self.orders.get(self.position as usize)?;
+        self.position += 1;
+        Some(&transfer.order)
+    }
+}
+
+impl Listed<'_> {
+    /// The members and the capsules of a dispatch whose witness has these fields.
+    fn next_dispatch(
+        &mut self,
+        members: u32,
+        dropped: &[(u32, Item)],
+        unused: &[Capsule],
+    ) -> Option<(Vec<Item>, Vec<Capsule>)> {
+        let mut dropped = dropped.iter().peekable();
+        let member = |place| match dropped.next_if(|(at, _)| *at == place) {
+            Some((_, item)) => Some((item.clone(), None)),
+            None => {
+                let (position, mut item) = (self.position, Item::from(self.next()?.clone()));
+                item.part.deadline = self.enclosures.deadline(position);
+                Some((item, Some(position)))
+            }
+        };
+        let (mut items, positions): (Vec<_>, Vec<_>) =
+            (0..members).map(member).collect::<Option<_>>()?;
+        let (places, receivers) = capsule_places(items.iter().map(|item| &item.part.action));
+        let mut letters = vec![Vec::new(); receivers];
+        for (index, (place, position)) in places.into_iter().zip(positions).enumerate() {
+            let Some((place, position)) = place.zip(position) else { continue };
+            letters[place as usize].push((index, position));
+        }
+        let (mut unused, mut capsules) = (unused.iter(), Vec::with_capacity(receivers));
+        for own in letters {
+            if own.is_empty() {
+                capsules.push(unused.next()?.clone());
+                continue;
+            }
+            let envelope = self.envelopes.next()?;
+            for (index, position) in own {
+                items[index].part.ciphertext = Some(envelope.letter(position)?.clone());
+            }
+            capsules.push(envelope.capsule.clone());
+        }
+        Some((items, capsules))
+    }
+}
+
 impl Body {
     /// The transfers as they were signed, bulks included. `None` if the witnesses are pruned, or do
     /// not fit the listed transfers. Only executing them shows that they give this body.
@@ -121,7 +208,9 @@ impl Body {
         match &self.witnesses {
             Witnesses::Inline => Some(listed.cloned().collect()),
             Witnesses::Kept(witnesses) => {
-                let mut orders = listed.map(|transfer| &transfer.order);
+                let (orders, enclosures) = (self.ordered(), &self.enclosures);
+                let envelopes = enclosures.envelopes.iter();
+                let mut orders = Listed { orders, position: 0, enclosures, envelopes };
                 let joined = witnesses.iter().map(|one| one.join(&mut orders));
                 joined.collect::<Option<_>>().filter(|_| orders.next().is_none())
             }

@@ -141,11 +141,12 @@ impl ProtocolVersion {
     pub const V4: Self = Self(4);
     pub const V5: Self = Self(5);
     pub const V6: Self = Self(6);
+    pub const V7: Self = Self(7);
 
     /// The newest version that this binary can run. Each version has the schemes of those before
     /// it, so a build without those of version 2 runs only the first.
     pub fn newest() -> Self {
-        if cfg!(feature = "protocol-2") { Self::V6 } else { Self::FIRST }
+        if cfg!(feature = "protocol-2") { Self::V7 } else { Self::FIRST }
     }
 
     /// The version that a new network gets.

@@ -82,6 +82,14 @@ pub enum Rule {
     BoundedReferences,
     /// Every node can be asked for its clock, so that a late message does not pass for a slow clock.
     TimedClocks,
+
+    /// An issuer keeps a register of its banks and can lock an account, and a bank publishes a message key.
+    Registers,
+    /// Orders carry sealed messages and deadlines, holds and their ends travel in bulks, and the log has
+    /// the ends of lasting holds.
+    CreditTransfers,
+    /// A committee says whether the network is closed, and lists its readers.
+    Closure,
 }
 
 impl Rule {
@@ -124,6 +132,7 @@ impl Rule {
             | Self::BoundedLog
             | Self::BoundedReferences
             | Self::TimedClocks => ProtocolVersion::V6,
+            Self::Registers | Self::CreditTransfers | Self::Closure => ProtocolVersion::V7,
         }
     }
 }

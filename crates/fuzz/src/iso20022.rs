@@ -27,7 +27,7 @@ pub fn check(input: &[u8]) {
         currency,
         directory: &directory,
         now,
-        version: ProtocolVersion::newest(),
+        version: ProtocolVersion::usual(),
         first_version: ProtocolVersion::V5,
     }
     .plan(&message);

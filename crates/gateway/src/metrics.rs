@@ -58,6 +58,7 @@ impl Metrics {
                 match record.outcome {
                     Outcome::Settled => "settled",
                     Outcome::Held => "held",
+                    Outcome::Delivered => "delivered",
                     Outcome::Declined | Outcome::Expired => "declined",
                     Outcome::Rejected(_) => "rejected",
                 }

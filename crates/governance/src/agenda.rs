@@ -159,7 +159,10 @@ impl Motion {
     /// Whether it only gives new keys. From protocol version 3 such a proposal goes before a
     /// postponed one, and leaves the others open.
     pub fn renews_keys(&self) -> bool {
-        matches!(self.proposal.change, Change::Keys(_) | Change::Grants(_))
+        match &self.proposal.change {
+            Change::Access(change) => change.only_removes(),
+            other => matches!(other, Change::Keys(_) | Change::Grants(_)),
+        }
     }
 }
 

@@ -31,6 +31,10 @@ impl Governance {
             Change::Grants(tree) => require(*tree != self.grants(), Refusal::NoChange),
             Change::Retire(schemes) => self.check_retirement(schemes),
             Change::SetTimeBack(_) => Ok(()),
+            Change::Access(change) => {
+                let after = old.access().after(change).ok_or(Refusal::BadReader)?;
+                require(after != *old.access(), Refusal::NoChange)
+            }
             Change::NameAsset(terms) => self.check_naming(terms),
             Change::NewAsset(new) => self.check_new_asset(new),
             Change::Parameters(parameters) => self.check_parameters(change, parameters),
@@ -105,7 +109,12 @@ impl Governance {
         if let Some(Change::SetTimeBack(time_ms)) = slot.map(Slot::change) {
             lineage.time_set_backs.insert(first_height, *time_ms);
         }
+        let changed = match slot.map(Slot::change) {
+            Some(Change::Access(change)) => old.access().after(change),
+            _ => None,
+        };
         Committee::after(self.committee.version, roster, terms, lineage)
+            .with_access(changed.unwrap_or_else(|| old.access().clone()))
     }
 
     /// `validator`'s keys in the next committee, with or without an approved proposal. A rotated key

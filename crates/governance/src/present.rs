@@ -1,7 +1,7 @@
 //! What a proposal would replace, in words, for those who decide on it.
 
 use keyturn_chain::control::{Change, Parameter};
-use keyturn_chain::{AssetCode, ValidatorId};
+use keyturn_chain::{Access, AssetCode, ValidatorId};
 
 use crate::Governance;
 
@@ -22,6 +22,15 @@ impl Governance {
             Change::Grants(_) => vec![format!("{} grants are in force", self.grants().size)],
             Change::Parameters(all) => all.iter().map(|one| self.present_value(one)).collect(),
             Change::NameAsset(terms) => vec![self.present_issuer(terms.code)],
+            Change::Access(change) => {
+                let Access { is_closed, readers } = self.committee.access();
+                let state = if *is_closed { "closed" } else { "open" };
+                let removed = readers.iter().filter(|it| change.remove.contains(&it.keys));
+                let removed =
+                    removed.map(|it| format!("the keys {} are those of {:?}", it.keys, it.name));
+                let now = format!("the network is {state}, and has {} readers", readers.len());
+                std::iter::once(now).chain(removed).collect()
+            }
             Change::SetTimeBack(_) | Change::NewAsset(_) => Vec::new(),
         }
     }

@@ -57,6 +57,7 @@ impl Governance {
             past: self.agenda.closed.iter().map(|closed| self.past_view(closed)).collect(),
             operators: operator_views(&validators),
             validators,
+            access: self.committee.access().clone(),
             parameters: self.has(Rule::Parameters).then(|| ParametersView {
                 blocks: self.block_settings(),
                 accounts: self.account_rules().clone(),

@@ -111,6 +111,9 @@ impl Instruction {
                 Outcome::Settled => return Some(Status::Settled(proved)),
                 Outcome::Rejected(reason) => (Some(proved), refusal(reason, &ending)),
                 Outcome::Held => return None,
+                Outcome::Delivered => {
+                    (Some(proved), Code::Duplicate.because("a message has used its UETR or TxId"))
+                }
                 Outcome::Declined | Outcome::Expired => {
                     (Some(proved), Code::Duplicate.because("a hold has used its UETR or TxId"))
                 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use keyturn_chain::{Floor, Height, Order, Transfer};
+use keyturn_chain::{Action, Floor, Height, Order, Transfer};
 use keyturn_crypto::Rule;
 
 use crate::gate::Gated;
@@ -103,16 +103,38 @@ impl State {
             if let Some(refusal) = refusal.or_else(|| self.lack_of_room(&transfer.order, gated)) {
                 gated.sender = Err(Admissibility::Refused(refusal));
             }
+            self.refuse_crowded_holds(&transfer.order, gated);
         }
         let (query, used) = (self.open_query(transfers, None), Used::default());
         Admitting { verifier: self.verifier.clone(), gated, cores: 1, query, used }
+    }
+
+    /// Drops the members of `order` that are holds for which even an empty block has no room.
+    fn refuse_crowded_holds(&self, order: &Order, gated: &mut Gated) {
+        let may_hold = order.as_dispatch().is_some() || order.holds(0).is_some();
+        let Ok(sender) = &gated.sender else { return };
+        if !may_hold || !self.governance.has(Rule::CreditTransfers) {
+            return;
+        }
+        let holder =
+            (sender.number, &order.sender, self.accounts.record(sender.number).standing.asset());
+        let rules = Rules::of(self);
+        let crowded = |index| {
+            let room = self.room_for(holder, order.holds(index)?.0);
+            let refusal = Admissibility::Refused(Refusal::NoRoomForHold);
+            let is_late =
+                order.as_dispatch().is_some_and(|it| rules.is_surely_late(it.part(index).deadline));
+            (!is_late && !self.holds.has_room_for(order.sender, room)).then_some(refusal)
+        };
+        let dropped = |at| Some((at as u32, gated.dropped(at).or_else(|| crowded(at))?));
+        gated.drop_members((0..order.member_count()).filter_map(dropped).collect(), order);
     }
 
     /// Why an empty block would drop an atomic `bulk`, or could take it past the limits on the log.
     fn lack_of_room(&self, bulk: &Order, gated: &Gated) -> Option<Refusal> {
         let sender = gated.sender.as_ref().ok().filter(|_| bulk.is_atomic())?;
         let (rules, members) = (Rules::of(self), bulk.member_count());
-        let is_counted = bulk.names().any(|(_, created)| created.is_none());
+        let is_counted = bulk.lasting_count() > 0;
         let fits = |room| rules.has_room(Filled::default(), members, is_counted.then_some(room));
         if is_counted && bulk.details.created.is_some() && !rules.has(Rule::BoundedLog) {
             Some(Refusal::DatedBeforeLasting)
@@ -133,7 +155,9 @@ impl State {
             let is_above = |floor: &Floor| {
                 bulk.member(index).details.created.is_none_or(|it| it > floor.at(released))
             };
+            // To end a hold twice is harmless.
             released <= bulk.last_valid
+                && !matches!(bulk.action_at(index), Action::End(_))
                 && (self.log().is_none_or(|log| height < log.since)
                     || self.accounts.record(sender).standing.floor().is_some_and(is_above))
         });

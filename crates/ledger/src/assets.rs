@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keyturn_chain::{Amount, Asset, AssetId, AssetsProof, BooksSummary, Tree};
+use keyturn_chain::{Amount, Asset, AssetId, AssetsProof, BooksSummary, RegistersSummary, Tree};
 use keyturn_crypto::Suite;
 use keyturn_governance::Governance;
 
@@ -16,8 +16,13 @@ fn list(governance: &Governance, supplies: &[Amount]) -> Vec<Asset> {
     supplies.iter().enumerate().map(asset).collect()
 }
 
-pub(crate) fn books(governance: &Governance, supplies: &[Amount], holds: Tree) -> BooksSummary {
-    BooksSummary { assets: Asset::digest(&list(governance, supplies)), holds }
+pub(crate) fn books(
+    governance: &Governance,
+    supplies: &[Amount],
+    holds: Tree,
+    registers: Option<RegistersSummary>,
+) -> BooksSummary {
+    BooksSummary { assets: Asset::digest(&list(governance, supplies)), holds, registers }
 }
 
 impl State {

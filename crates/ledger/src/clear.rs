@@ -1,6 +1,6 @@
 //! Prepares payments for settlement, once the gate and the signature checks have passed them.
 
-use keyturn_chain::{AccountId, Action, LogKey, Order, TransferId};
+use keyturn_chain::{AccountId, LogKey, Order, TransferId};
 
 use crate::gate::Gated;
 use crate::{State, parallel};
@@ -19,7 +19,7 @@ pub(crate) struct Cleared {
     pub receiver: Option<u32>,
     /// Whether the new keys' proof is valid, if the order has one.
     pub proved: bool,
-    /// Its sender's [room in the log](crate::gate::Sender::log_room), unless it has a `created`.
+    /// Its sender's [room in the log](crate::gate::Sender::log_room), if it is lasting.
     pub log_room: Option<u32>,
 }
 
@@ -42,7 +42,7 @@ impl State {
         let mut new = Vec::with_capacity(transfers.size_hint().0);
         for Judged { order, gated, proved } in transfers {
             let authorized = gated.sender.as_ref().ok().zip(proved);
-            for (index, (reference, created)) in order.names().enumerate() {
+            for (index, reference) in order.references().enumerate() {
                 let place = cleared.next().expect("each member has a place");
                 let Some((sender, proved)) = authorized.filter(|_| gated.dropped(index).is_none())
                 else {
@@ -50,7 +50,7 @@ impl State {
                     continue;
                 };
                 let held = LogKey { sender: sender.number, reference };
-                let log_room = created.is_none().then_some(sender.log_room);
+                let log_room = order.is_lasting(index).then_some(sender.log_room);
                 if let Some(known) = place {
                     (known.held, known.proved, known.log_room) = (held, proved, log_room);
                     continue;
@@ -80,8 +80,5 @@ impl State {
 
 /// Only a payment has a receiver to look up.
 fn receiver_or_sender(order: &Order) -> &AccountId {
-    match &order.action {
-        Action::Pay { receiver, .. } => receiver,
-        _ => &order.sender,
-    }
+    order.pays(0).map_or(&order.sender, |(receiver, _)| receiver)
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use borsh::BorshSerialize;
 use keyturn_chain::control::{Change, Control, Proposal, Request};
-use keyturn_chain::{Action, Transfer};
+use keyturn_chain::{Action, Part, Transfer};
 use keyturn_crypto::Signatures;
 
 const fn micros(count: u64) -> Duration {
@@ -26,8 +26,16 @@ pub fn of_transfer(transfer: &Transfer) -> Duration {
     match &transfer.order.action {
         Action::Open { .. } | Action::Claim { .. } => signatures + micros(20),
         Action::Rekey { proof, .. } => signatures + checking(proof, SIGNER_CHECK),
+        // Each may have its register hashed again.
+        Action::Publish(_) | Action::Amend(_) => signatures + micros(200),
+        Action::Dispatch(dispatch) => signatures + dispatch.parts().map(of_part).sum(),
         _ => signatures + micros(transfer.order.member_count() as u64 - 1),
     }
+}
+
+/// A member of a dispatch mostly makes or ends a hold, and its ciphertext is hashed three times.
+fn of_part(part: &Part) -> Duration {
+    micros(4) + Duration::from_nanos(3 * part.ciphertext.as_ref().map_or(0, |it| it.len() as u64))
 }
 
 /// To find that its signatures are not its sender's.

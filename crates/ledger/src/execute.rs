@@ -1,5 +1,6 @@
 //! The one path by which a block is executed.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use keyturn_chain::control::{Control, Ruling};
@@ -13,6 +14,7 @@ use keyturn_governance::Governance;
 
 use crate::clock::Clock;
 use crate::listing::Listing;
+use crate::registers::Registers;
 use crate::rules::converted_stretches;
 use crate::settle::{Form, Trace, Writes};
 use crate::simulation::{self, ExecutionKey};
@@ -43,6 +45,7 @@ pub(crate) struct Changes {
     log: Option<Log>,
     supplies: Vec<Amount>,
     holds: holds::Change,
+    registers: Registers,
     governance: Governance,
     clock: Clock,
 }
@@ -52,6 +55,8 @@ pub(crate) struct Changes {
 pub(crate) struct Transition {
     from: Hash,
     round: Round,
+    /// The times that the block could have with the same outcomes.
+    times: RangeInclusive<u64>,
     committee: Hash,
     summary: StateSummary,
     patch: accounts::Patch,
@@ -141,7 +146,7 @@ impl State {
         };
         let Some(hooks) = simulation::hooks() else { return execute() };
         let key = ExecutionKey { state_root: self.root(), round, batches: batches_hash };
-        self.retime((hooks.share)(key, &execute), clock_ms)
+        self.retime((hooks.share)(key, &execute), clock_ms).unwrap_or_else(execute)
     }
 
     /// As [`Self::execute`], but it takes each signature that has no verdict yet for valid, and needs
@@ -168,7 +173,7 @@ impl State {
         let offered = || batches.iter().flat_map(PreVerified::transfers);
         let cleared: Vec<_> = batches.iter().map(PreVerified::cleared).collect();
         let orders = offered().map(|(transfer, _)| &transfer.order);
-        let (outcomes, mut writes) = self.settle(Form::Signed, orders, &cleared);
+        let (outcomes, mut writes) = self.settle((Form::Signed, clock_ms), orders, &cleared);
         let expiries = std::mem::take(&mut writes.trace.expiries);
         let controls = batches.iter().flat_map(|pre_verified| &pre_verified.batch().controls);
         let (version, count) = (self.committee().version, outcomes.len());
@@ -187,9 +192,16 @@ impl State {
             parallel::join(count, conclude, list);
         let Results { controls, trace: Trace { postings, ids, logged, .. }, effect: transition } =
             results;
-        let Listing { transfers, witnesses, .. } = listing;
-        let body =
-            Body { clock_ms, batches: batches_hash, witnesses, controls, transfers, postings };
+        let Listing { transfers, witnesses, enclosures, .. } = listing;
+        let body = Body {
+            clock_ms,
+            batches: batches_hash,
+            witnesses,
+            enclosures,
+            controls,
+            transfers,
+            postings,
+        };
         let contents = body.contents_with(Tree::over(&paths), witness_tree, posting_tree);
         Execution {
             body: Arc::new(body),
@@ -201,22 +213,22 @@ impl State {
         }
     }
 
-    /// What [`Self::execute`] gives for the same batches with another clock. No outcome depends on
-    /// the time, so no transfer is executed again.
+    /// What [`Self::execute`] gives for the same batches with another clock. It executes no transfer
+    /// again, and so is `None` if a deadline lies between the two times.
     ///
     /// # Panics
     /// If the block was executed on another state.
-    pub fn retime(&self, mut execution: Execution, clock_ms: u64) -> Execution {
+    pub fn retime(&self, mut execution: Execution, clock_ms: u64) -> Option<Execution> {
         let Execution { body, contents, transition, .. } = &mut execution;
         assert_eq!(transition.from, self.root(), "an execution belongs to the state that made it");
         if contents.clock_ms == clock_ms {
-            return execution;
+            return Some(execution);
         }
+        let clock = Some(self.clock_after(clock_ms))
+            .filter(|it| transition.times.contains(&it.time_ms()))?;
         (Arc::make_mut(body).clock_ms, contents.clock_ms) = (clock_ms, clock_ms);
-        transition.changes.clock =
-            self.clock.after(self.committee(), self.height().next(), clock_ms);
-        transition.summary.clock = transition.changes.clock.digest();
-        execution
+        (transition.summary.clock, transition.changes.clock) = (clock.digest(), clock);
+        Some(execution)
     }
 
     /// Moves past a block.
@@ -237,7 +249,8 @@ impl State {
         patch: Option<accounts::Patch>,
         transfers: usize,
     ) {
-        let Changes { accounts, references, log, supplies, holds, governance, clock } = changes;
+        let Changes { accounts, references, log, supplies, holds, registers, governance, clock } =
+            changes;
         let (apply, hold) =
             (|| self.accounts.apply(accounts, patch), || self.references.apply(references));
         parallel::join(transfers, apply, hold);
@@ -247,6 +260,7 @@ impl State {
             "only an issuer makes or destroys money"
         );
         self.holds.apply(holds);
+        self.registers = registers;
         self.summary.height = self.height().next();
         (self.log, self.supplies, self.governance, self.clock) = (log, supplies, governance, clock);
     }
@@ -255,7 +269,7 @@ impl State {
     pub(crate) fn changes<T: Send>(
         &self,
         Setting { round, clock_ms, controls }: Setting<'_>,
-        Writes { records, used, quotas, account_count, supplies, holds, trace }: Writes,
+        Writes { records, used, quotas, account_count, supplies, holds, books, trace, .. }: Writes,
         beside: impl FnOnce(&accounts::Change) -> T + Send,
     ) -> Results<(Changes, T)> {
         let height = self.height().next();
@@ -272,12 +286,13 @@ impl State {
         };
         let ((done, accounts), (references, log)) =
             parallel::join(used.len(), change_accounts, change_references);
-        let holds = self.holds.change(holds);
+        let (holds, registers) = (self.holds.change(holds), self.registers_after(books));
         let mut governance = self.governance.clone();
         governance.keep_quotas(quotas, account_count);
         let controls = governance.run(round, controls);
-        let clock = self.clock.after(self.committee(), height, clock_ms);
-        let changes = Changes { accounts, references, log, supplies, holds, governance, clock };
+        let clock = self.clock_after(clock_ms);
+        let changes =
+            Changes { accounts, references, log, supplies, holds, registers, governance, clock };
         Results { controls, trace, effect: (changes, done) }
     }
 
@@ -286,13 +301,18 @@ impl State {
         if let Some(hooks) = simulation::hooks() {
             (hooks.count_payments)(writes.used.len());
         }
-        let round = setting.round;
+        let (round, times) = (setting.round, writes.times.clone());
         let Results { controls, trace, effect: (changes, patch) } =
             self.changes(setting, writes, |change| self.accounts.hash(change));
         let summary = StateSummary {
             log: changes.log.as_ref().map(Log::summary),
             books: changes.log.as_ref().map(|_| {
-                assets::books(&changes.governance, &changes.supplies, changes.holds.slots.tree())
+                assets::books(
+                    &changes.governance,
+                    &changes.supplies,
+                    changes.holds.slots.tree(),
+                    changes.registers.summary(),
+                )
             }),
             height: self.height().next(),
             accounts: patch.tree(),
@@ -305,7 +325,7 @@ impl State {
         Results {
             controls,
             trace,
-            effect: Transition { from, round, committee, summary, patch, changes },
+            effect: Transition { from, round, times, committee, summary, patch, changes },
         }
     }
 }

@@ -7,6 +7,7 @@ use keyturn_crypto::{Owner, ProtocolVersion, Rule, SignatureError};
 use crate::accounts::{AccountKeys, View};
 use crate::parallel::{self, ITEMS_A_JOB};
 use crate::rules::Rules;
+use crate::settle::Form;
 use crate::{Admissibility, Refusal, State};
 
 /// An account, and the keys that must have signed its transfer in some state.
@@ -69,12 +70,16 @@ impl Gated {
 
 impl State {
     pub(crate) fn gate(&self, transfers: &[&Transfer]) -> Vec<Gated> {
-        let members: usize = transfers.iter().map(|it| it.order.member_count()).sum();
-        let job_len = (ITEMS_A_JOB * transfers.len()).div_ceil(members.max(1));
-        parallel::flat_map(transfers, job_len, |some| self.gate_some(some))
+        self.gate_as(Form::Signed, transfers)
     }
 
-    fn gate_some(&self, transfers: &[&Transfer]) -> Vec<Gated> {
+    pub(crate) fn gate_as(&self, form: Form<'_>, transfers: &[&Transfer]) -> Vec<Gated> {
+        let members: usize = transfers.iter().map(|it| it.order.member_count()).sum();
+        let job_len = (ITEMS_A_JOB * transfers.len()).div_ceil(members.max(1));
+        parallel::flat_map(transfers, job_len, |some| self.gate_some(form, some))
+    }
+
+    fn gate_some(&self, form: Form<'_>, transfers: &[&Transfer]) -> Vec<Gated> {
         let rules = Rules::of(self);
         let numbers = self.accounts.numbers(transfers.iter().map(|it| &it.order.sender));
         let mut held = Vec::with_capacity(transfers.len());
@@ -89,13 +94,16 @@ impl State {
                 return Gated { number, sender, members: Vec::new() };
             };
             let (order, account) = (&transfer.order, self.accounts.record(number));
-            let log_room = rules.log_room(&account.standing);
-            let sender = self.signer(&rules, transfer, &account);
+            let log_room = rules.log_room(&account);
+            let sender = self.signer((&rules, form), transfer, &account);
             let sender = sender.map(|keys| Sender { number, keys, log_room });
             let members = (0..).zip(order.names()).zip(&mut places);
             let dropped = members.filter_map(|((at, (_, created)), place)| {
-                let refused =
-                    || rules.check_member((order, at as usize), created, &account.standing).err();
+                let refused = || {
+                    rules
+                        .check_member((order, at as usize), created, (&account.standing, log_room))
+                        .err()
+                };
                 let refused = || sender.is_ok().then(refused)?.map(Admissibility::Refused);
                 Some((at, place.map(Admissibility::Repeat).or_else(refused)?))
             });
@@ -111,7 +119,7 @@ impl State {
     #[inline]
     fn signer(
         &self,
-        rules: &Rules<'_>,
+        (rules, form): (&Rules<'_>, Form<'_>),
         transfer: &Transfer,
         account: &View<'_>,
     ) -> Result<AccountKeys, Refusal> {
@@ -127,7 +135,8 @@ impl State {
             Err(match since {
                 ProtocolVersion::V3 => Refusal::NeedsVersion3,
                 ProtocolVersion::V4 => Refusal::NeedsVersion4,
-                _ => Refusal::NeedsVersion5,
+                ProtocolVersion::V5 => Refusal::NeedsVersion5,
+                _ => Refusal::NeedsVersion7,
             })
         } else if order.after().is_some() && rules.has(Rule::LastingReferences) {
             Err(Refusal::AfterRetired)
@@ -139,12 +148,14 @@ impl State {
             Err(Refusal::RepeatsItself)
         } else if order.has_memo_on_an_end() {
             Err(Refusal::MemoOnAnEnd)
+        } else if let Some(refusal) = flaw_of_version_7(order, form) {
+            Err(refusal)
         } else if order.after().is_some_and(|after| *after != account.sent().hash) {
             Err(Refusal::OutOfTurn)
         } else if let Action::Claim { keys, grant } = &order.action {
             self.granted(rules, account, keys, grant).ok_or(Refusal::NotGranted)
-        } else if rules.freezes(account.keys) {
-            Err(Refusal::Frozen)
+        } else if rules.freezes(account) {
+            Err(if account.standing.is_locked() { Refusal::Locked } else { Refusal::Frozen })
         } else if !suite.usable_in(rules.version) {
             // Only genesis can hold such keys, and only some binaries could check them.
             Err(Refusal::Signature(SignatureError::NoKeys))
@@ -166,11 +177,28 @@ impl State {
         keys: &Owner,
         path: &GrantPath,
     ) -> Option<AccountKeys> {
-        let claimed = rules.freezes(account.keys).then(|| rules.accept(keys))??;
+        let claimed = rules.freezes(account).then(|| rules.accept(keys))??;
         let holder = Holder::Account(account.posting.account);
         let grant = Grant { holder, old: account.keys.fingerprint(), new: claimed.fingerprint() };
         let may_claim = rules.strength(&claimed) > 0 && self.governance.has_granted(&grant, path);
         may_claim.then_some(claimed)
+    }
+}
+
+/// Why a message, an end or a dispatch is dropped whole, whatever the state.
+#[inline]
+fn flaw_of_version_7(order: &Order, form: Form<'_>) -> Option<Refusal> {
+    let is_bad_end = |index| {
+        matches!(order.action_at(index), Action::End(_))
+            && (order.life.is_long() || !order.label(index).1.is_none())
+    };
+    match &order.action {
+        Action::Message(_) if !form.is_listed() => Some(Refusal::UnsealedMessage),
+        Action::Dispatch(dispatch) if !dispatch.is_within_bounds() => Some(Refusal::MessageLength),
+        Action::Dispatch(_) | Action::End(_) => {
+            (0..order.member_count()).any(is_bad_end).then_some(Refusal::BadEnd)
+        }
+        _ => None,
     }
 }
 
@@ -179,6 +207,8 @@ fn is_longer_than(transfer: &Transfer, max_bytes: usize) -> bool {
     /// More than a member without keys takes with the longest details, even with all that its order adds.
     const PAYMENT_BYTES: usize = 320;
     let most = transfer.order.member_count() * PAYMENT_BYTES + transfer.signatures.0.len() + 8;
-    let is_surely_small = transfer.order.action.keys().is_none() && most <= max_bytes;
+    let has_long_fields = matches!(transfer.order.action, Action::Dispatch(_) | Action::Publish(_));
+    let is_surely_small =
+        transfer.order.action.keys().is_none() && !has_long_fields && most <= max_bytes;
     !is_surely_small && !borsh::object_length(transfer).is_ok_and(|len| len <= max_bytes)
 }

@@ -1,7 +1,7 @@
 //! How a body records the transfers that got outcomes.
 
 use keyturn_chain::merkle;
-use keyturn_chain::{Outcome, Transfer, Tree, Witness, Witnesses};
+use keyturn_chain::{Enclosures, Outcome, Transfer, Tree, Witness, Witnesses};
 use keyturn_crypto::{Hash, ProtocolVersion, Rule};
 
 use crate::trees;
@@ -10,6 +10,7 @@ use crate::verify::Verdict;
 pub(crate) struct Listing {
     pub transfers: Vec<(Transfer, Outcome)>,
     pub witnesses: Witnesses,
+    pub enclosures: Enclosures,
     /// The leaf of each witness, where a verdict had it.
     known_leaves: Vec<Option<Hash>>,
 }
@@ -23,6 +24,7 @@ impl Listing {
     ) -> Self {
         let mut transfers = Vec::with_capacity(outcomes.iter().flatten().count());
         let (mut witnesses, mut known_leaves) = (Vec::new(), Vec::new());
+        let mut enclosures = Enclosures::default();
         let is_apart = version.has(Rule::WitnessesApart);
         for (transfer, verdict) in offered {
             let own = outcomes.split_off(..transfer.order.member_count()).expect("each has one");
@@ -31,18 +33,22 @@ impl Listing {
                 transfers.push((transfer.clone(), first));
                 continue;
             }
+            if let Some(dispatch) = transfer.order.as_dispatch() {
+                let listed = (0..own.len()).filter(|index| own[*index].is_some());
+                enclosures.add(dispatch, listed.zip(transfers.len() as u32..));
+            }
             let mut dropped = Vec::new();
             for ((place, member), outcome) in (0..).zip(transfer.order.members()).zip(own) {
                 match *outcome {
                     Some(outcome) => transfers.push((Transfer::bare(member), outcome)),
-                    None => dropped.extend(member.payment().map(|payment| (place, payment))),
+                    None => dropped.push(place),
                 }
             }
             known_leaves.push(verdict.and_then(|it| it.witness).filter(|_| dropped.is_empty()));
             witnesses.push(Witness::of(transfer, dropped));
         }
         let witnesses = if is_apart { Witnesses::Kept(witnesses) } else { Witnesses::Inline };
-        Self { transfers, witnesses, known_leaves }
+        Self { transfers, witnesses, enclosures, known_leaves }
     }
 
     /// Long signatures keep their batches alive, which have `bytes` in all. Unless they are most of that,

@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::merkle::{self, Frontier};
 use keyturn_chain::{
-    AccountId, Body, Height, LogEntry, LogKey, LogProof, LogSummary, Order, Reference,
+    AccountId, Body, Height, Inclusion, LogEntry, LogKey, LogProof, LogSummary, Order, Place,
+    Reference, Transfer,
 };
 use keyturn_crypto::{Hash, Rule};
 
@@ -41,6 +42,11 @@ impl State {
         Some(LogProof { entry, index, path, sender: self.prove_account(&id)? })
     }
 
+    /// As [`Self::prove_logged`], but with no account's record, and also for the end of a hold.
+    pub fn include_logged(&self, entry: LogEntry, index: u64, path: Vec<Hash>) -> Inclusion {
+        Inclusion { entry, index, path, state: self.summary }
+    }
+
     /// What an earlier block added to the log, so that the log can be rebuilt from bodies. Only the
     /// log's root shows that they were the right ones.
     pub fn logged_by(&self, height: Height, body: &Body) -> Vec<LogEntry> {
@@ -49,12 +55,28 @@ impl State {
         }
         let orders = body.transfers.iter().map(|(transfer, _)| &transfer.order);
         let senders = self.accounts.numbers(orders.clone().map(|order| &order.sender));
+        let logs_ends = self.registers.summary().is_some_and(|it| height >= it.since);
         let each = (0..).zip(&body.transfers).zip(Order::ids(orders).zip(senders));
-        let entries = each.filter_map(|((position, (listed, outcome)), (transfer, sender))| {
-            let key = LogKey { sender: sender?, reference: listed.order.reference };
-            let entry = LogEntry { key, height, position, transfer, outcome: *outcome };
-            listed.order.details.created.is_none().then_some(entry)
-        });
+        let entries = each.flat_map(
+            |((position, &(Transfer { ref order, .. }, outcome)), (transfer, sender))| {
+                let key = sender.map(|sender| LogKey { sender, reference: order.reference });
+                let own = key.map(|key| LogEntry { key, height, position, transfer, outcome });
+                let ended = order.pledge(0).filter(|pledge| {
+                    logs_ends && !outcome.is_rejected() && pledge.details.created.is_none()
+                });
+                let end = ended.and_then(|pledge| {
+                    let (place, payer) =
+                        (Place { height, position }, self.accounts.number(&pledge.sender)?);
+                    Some(LogEntry::of_end(
+                        place,
+                        (payer, pledge),
+                        outcome,
+                        order.action.reason_code(),
+                    ))
+                });
+                own.filter(|_| order.is_lasting(0)).into_iter().chain(end)
+            },
+        );
         entries.collect()
     }
 

@@ -78,8 +78,9 @@ impl Used {
         let Some(used) = &self.0 else { return };
         for (Transfer { order, .. }, gated) in transfers.into_iter().zip(gated) {
             let Some(sender) = gated.number else { continue };
-            let dropped = order.names().enumerate().filter_map(|(at, (reference, created))| {
-                let place = used.get(&LogKey { sender, reference }).filter(|_| created.is_none());
+            let dropped = order.references().enumerate().filter_map(|(at, reference)| {
+                let place =
+                    used.get(&LogKey { sender, reference }).filter(|_| order.is_lasting(at));
                 Some((at as u32, place.copied().map(Admissibility::Repeat).or(gated.dropped(at))?))
             });
             gated.drop_members(dropped.collect(), order);
@@ -91,13 +92,13 @@ impl State {
     pub fn query<'a>(&self, transfers: impl IntoIterator<Item = &'a Transfer>) -> Query {
         let orders = transfers.into_iter().map(|transfer| &transfer.order);
         let orders =
-            Vec::from_iter(orders.filter(|it| it.names().any(|(_, created)| created.is_none())));
+            Vec::from_iter(orders.filter(|it| (0..it.member_count()).any(|at| it.is_lasting(at))));
         let numbers = self.accounts.numbers(orders.iter().map(|order| &order.sender));
         let mut keys = Vec::with_capacity(orders.len());
         for (order, number) in orders.iter().zip(numbers) {
             let Some(sender) = number else { continue };
-            let lasting = order.names().filter(|(_, created)| created.is_none());
-            keys.extend(lasting.map(|(reference, _)| LogKey { sender, reference }));
+            let lasting = order.references().enumerate().filter(|(at, _)| order.is_lasting(*at));
+            keys.extend(lasting.map(|(_, reference)| LogKey { sender, reference }));
         }
         Query { keys, needs_through: self.released_through(), asked_at: self.height(), batch: None }
     }

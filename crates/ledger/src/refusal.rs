@@ -1,6 +1,6 @@
 //! Why a block would drop a transfer, or one member of a bulk.
 
-use keyturn_chain::{Height, Order};
+use keyturn_chain::{Dispatch, Height, Order};
 use keyturn_crypto::SignatureError;
 
 /// Why a transfer is not fit for the open height.
@@ -22,6 +22,11 @@ pub enum Refusal {
          `after` need protocol version 5, which the network has not activated"
     )]
     NeedsVersion5,
+    #[error(
+        "messages, deadlines, bulks of holds, the register and locks need protocol version 7, which the \
+         network has not activated"
+    )]
+    NeedsVersion7,
     #[error("protocol version 5 takes no order with an `after`: draft and sign the payment again")]
     AfterRetired,
     #[error("only a dated account's orders say when they were created, and no change of keys does")]
@@ -51,6 +56,8 @@ pub enum Refusal {
         "the sender's account is frozen, since it has no post-quantum key, or only retired ones"
     )]
     Frozen,
+    #[error("the issuer has locked the sender's account")]
+    Locked,
     /// The same bytes can take effect once the account is reinstated.
     #[error("the issuer has stopped debits from the sender's account")]
     Suspended,
@@ -63,6 +70,26 @@ pub enum Refusal {
     RepeatsItself,
     #[error("an order that ends a hold can have no memo")]
     MemoOnAnEnd,
+    #[error("an end is not long, and has no creation time")]
+    BadEnd,
+    #[error("the reference of every end starts with ff616e737772, and that of no other order does")]
+    ReferenceOfEnds,
+    #[error("a message is signed only in a dispatch, which has its ciphertext")]
+    UnsealedMessage,
+    #[error(
+        "a message's ciphertext has 1 to {} bytes, and an encapsulation 1 to {}",
+        Dispatch::MAX_CIPHERTEXT_BYTES,
+        Dispatch::MAX_ENCAPSULATION_BYTES
+    )]
+    MessageLength,
+    /// The same bytes can take effect if the receiver publishes that key.
+    #[error(
+        "the message is not sealed to a key that its receiver has now: read the register again"
+    )]
+    StaleMessageKey,
+    /// Only admission refuses this. A later block can take it.
+    #[error("the sender has all the open holds for which there is room")]
+    NoRoomForHold,
     #[error("the account is not frozen, or no proposal in force grants it these keys")]
     NotGranted,
     /// Only admission refuses this. A block would drop that member and publish it, still signed.

@@ -165,7 +165,8 @@ impl State {
         let fresh = verifier.verify(signed.iter().zip(unverified));
         let proved =
             fresh.into_iter().zip(verdicts).map(|(new, old)| new.or(old)?.proved_if_signed());
-        let (outcomes, writes) = self.rerun((Form::Signed, &transfers), &gated, proved);
+        let (outcomes, writes) =
+            self.rerun((Form::Signed, body.clock_ms), &transfers, &gated, proved);
         let offered = signed.iter().map(|transfer| (transfer, None));
         let listing = Listing::new(self.committee().version, offered, &outcomes);
         for (position, (transfer, recorded)) in body.ordered().iter().enumerate() {
@@ -174,7 +175,7 @@ impl State {
                 return Err(Mismatch::Outcome(position));
             }
         }
-        if listing.witnesses != body.witnesses {
+        if listing.witnesses != body.witnesses || listing.enclosures != body.enclosures {
             return Err(Mismatch::Listing);
         }
         check_trace(body, &writes)?;
@@ -208,15 +209,17 @@ impl State {
         let transfers: Vec<_> = body.ordered().iter().map(|(transfer, _)| transfer).collect();
         let proved =
             body.transfers.iter().map(|(_, it)| Some(*it != Outcome::Rejected(Reason::BadProof)));
-        let (outcomes, writes) =
-            self.rerun((Form::Listed(body, hashes), &transfers), &self.gate(&transfers), proved);
+        let form = Form::Listed(body, hashes);
+        let gated = self.gate_as(form, &transfers);
+        let (outcomes, writes) = self.rerun((form, body.clock_ms), &transfers, &gated, proved);
         (check_outcomes(body, &outcomes).and(check_trace(body, &writes)), writes)
     }
 
     /// `gated` and [`proved`](Judged::proved) have an item for each of `transfers`.
     fn rerun(
         &self,
-        (form, transfers): (Form<'_>, &[&Transfer]),
+        (form, clock_ms): (Form<'_>, u64),
+        transfers: &[&Transfer],
         gated: &[Gated],
         proved: impl Iterator<Item = Option<bool>>,
     ) -> (Vec<Option<Outcome>>, Writes) {
@@ -227,7 +230,7 @@ impl State {
             each.map(|((order, gated), proved)| Judged { order, gated, proved }),
             cleared.iter_mut(),
         );
-        self.settle(form, orders, &[&cleared])
+        self.settle((form, clock_ms), orders, &[&cleared])
     }
 }
 

@@ -1,10 +1,13 @@
 //! What the protocol version and the proposals in force ask of a block's transfers.
 
 use keyturn_chain::control::{AccountRules, AccountStatus, Statuses};
-use keyturn_chain::{AccountId, Action, Floor, Height, Order, Standing, Transfer};
+use keyturn_chain::{
+    AccountId, Action, Dispatch, Floor, Height, LogKey, Order, Standing, Transfer,
+};
 use keyturn_crypto::{Owner, ProtocolVersion, Retired, Rule};
 
-use crate::accounts::{AccountKeys, STRETCH_ACCOUNTS};
+use crate::accounts::{AccountKeys, STRETCH_ACCOUNTS, View};
+use crate::registers::Registers;
 use crate::{Refusal, State};
 
 /// The most accounts that a block opens, before and under [`Rule::ManyOpenings`].
@@ -12,6 +15,9 @@ const FEW_OPENINGS: usize = 1024;
 const MANY_OPENINGS: usize = 16_384;
 /// The most references that a window holds under [`Rule::BoundedReferences`], which take 15.6 GB.
 const MOST_REFERENCES: u64 = 400_000_000;
+
+/// The most holds that a block expires before [`Rule::CreditTransfers`].
+const FEW_EXPIRIES: usize = 4096;
 
 /// The most that the block of the open height holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -31,7 +37,8 @@ impl Capacity {
     /// its part of the limit on those, if that is more.
     pub fn places(&self, order: &Order) -> usize {
         let lasting = self.outcomes.div_ceil(self.lasting);
-        let members = order.names().map(|(_, created)| created.map_or(lasting, |_| 1)).sum();
+        let of_member = |index| if order.is_lasting(index) { lasting } else { 1 };
+        let members = (0..order.member_count()).map(of_member).sum();
         match order.action {
             Action::Open { .. } => (self.outcomes / self.openings).max(members),
             _ => members,
@@ -93,7 +100,12 @@ pub(crate) struct Rules<'a> {
     pub height: Height,
     pub epoch: u64,
     pub window_blocks: u64,
+    /// The block's time is at least this, whatever its proposer's clock.
+    pub earliest_ms: u64,
     max_logged_by_account: u32,
+    /// A member of a register may add half of what all may.
+    max_logged_by_member: u32,
+    registers: &'a Registers,
     /// It follows from the time of the block before, so no outcome depends on the proposer's clock.
     latest_created: u64,
     accounts: &'a AccountRules,
@@ -124,6 +136,7 @@ impl<'a> Rules<'a> {
             (usize::MAX, u32::MAX)
         };
         let height = state.height().next();
+        let half_an_epoch = (state.epochs.0 / 2).saturating_mul(max_logged as u64);
         Self {
             version,
             max_outcomes,
@@ -132,7 +145,13 @@ impl<'a> Rules<'a> {
             height,
             epoch: state.epochs.of(height),
             window_blocks,
+            earliest_ms: governance.committee().earliest_time_ms(height, state.time_ms()),
             max_logged_by_account,
+            max_logged_by_member: half_an_epoch
+                .try_into()
+                .unwrap_or(u32::MAX)
+                .max(max_logged_by_account),
+            registers: &state.registers,
             latest_created: state
                 .time_ms()
                 .saturating_add(Floor::most_ahead_ms(window_blocks, block_ms)),
@@ -144,8 +163,16 @@ impl<'a> Rules<'a> {
 
     /// How many more entries an account may add to the log in this epoch.
     #[inline]
-    pub fn log_room(&self, account: &Standing) -> u32 {
-        self.max_logged_by_account.saturating_sub(account.logged_in(self.epoch))
+    pub fn log_room(&self, View { posting, standing, .. }: &View<'_>) -> u32 {
+        let is_member = self.registers.has_member(standing.asset(), &posting.account);
+        let most = if is_member { self.max_logged_by_member } else { self.max_logged_by_account };
+        most.saturating_sub(standing.logged_in(self.epoch))
+    }
+
+    /// With more, a block's body could be over three times its limit, which no peer takes.
+    pub fn max_expiries(&self) -> usize {
+        let most = self.max_outcomes / 4;
+        if self.has(Rule::CreditTransfers) { most } else { most.min(FEW_EXPIRIES) }
     }
 
     /// Whether a block has room for `count` members that it must take together. `log_room` is what their
@@ -162,13 +189,22 @@ impl<'a> Rules<'a> {
         &self,
         (order, index): (&Order, usize),
         created: Option<u64>,
-        sender: &Standing,
+        (sender, log_room): (&Standing, u32),
     ) -> Result<(), Refusal> {
-        let floor = sender.floor().filter(|_| !order.action.is_always_lasting());
+        let action = order.action_at(index);
+        if self.has(Rule::CreditTransfers) {
+            let is_end = matches!(action, Action::End(_));
+            if is_end != order.label(index).0.is_for_ends() {
+                return Err(Refusal::ReferenceOfEnds);
+            } else if is_end {
+                return Ok(());
+            }
+        }
+        let floor = sender.floor().filter(|_| !action.is_always_lasting());
         let before = if order.is_atomic() { index } else { 0 };
         match (created, floor.map(|floor| floor.at(self.height))) {
             (Some(_), None) => Err(Refusal::NotDated),
-            (None, _) if self.log_room(sender) as usize <= before => Err(Refusal::LastingLimit),
+            (None, _) if log_room as usize <= before => Err(Refusal::LastingLimit),
             (Some(created), Some(floor)) if created <= floor => Err(Refusal::TooOld { floor }),
             (Some(created), _) if created > self.latest_created => {
                 Err(Refusal::CreatedAhead { most: self.latest_created })
@@ -176,7 +212,32 @@ impl<'a> Rules<'a> {
             _ if sender.suspension().stops_debits() && order.role(index).is_debit() => {
                 Err(Refusal::Suspended)
             }
-            _ => Ok(()),
+            _ => order.as_dispatch().map_or(Ok(()), |it| self.check_sealing(it, index, sender)),
+        }
+    }
+
+    /// Whether an order with `deadline` is late whatever the proposer's clock. Nothing that another account
+    /// does keeps such an order from its rejection.
+    #[inline]
+    pub fn is_surely_late(&self, deadline: Option<u64>) -> bool {
+        deadline.is_some_and(|deadline| deadline < self.earliest_ms)
+    }
+
+    /// Checks that the member at `index`, if it is a message, is sealed to its receiver's present key.
+    fn check_sealing(
+        &self,
+        dispatch: &Dispatch,
+        index: usize,
+        sender: &Standing,
+    ) -> Result<(), Refusal> {
+        let part = dispatch.part(index);
+        let Action::Message(message) = &part.action else { return Ok(()) };
+        let used = dispatch.capsule_place(index).map(|place| dispatch.capsules()[place].key);
+        let is_present = self.registers.message_key(sender.asset(), &message.receiver) == used;
+        if is_present || self.is_surely_late(part.deadline) {
+            Ok(())
+        } else {
+            Err(Refusal::StaleMessageKey)
         }
     }
 
@@ -201,10 +262,9 @@ impl<'a> Rules<'a> {
         }
     }
 
-    /// Whether an account with `keys` is frozen.
     #[inline]
-    pub fn freezes(&self, keys: &AccountKeys) -> bool {
-        self.status(keys) == AccountStatus::Frozen
+    pub fn freezes(&self, account: &View<'_>) -> bool {
+        self.status(account.keys) == AccountStatus::Frozen || account.standing.is_locked()
     }
 
     pub fn lets_open(&self, opener: &AccountId) -> bool {
@@ -217,6 +277,7 @@ impl<'a> Rules<'a> {
 
     pub fn has_room_after(&self, accounts: u32) -> bool {
         accounts < self.accounts.max_accounts
+            && (accounts < LogKey::END || !self.has(Rule::CreditTransfers))
     }
 
     /// The post-quantum strength of the weakest holder of `keys`.

@@ -13,6 +13,7 @@ use crate::accounts::Accounts;
 use crate::clock::Clock;
 use crate::holds::Holds;
 use crate::references::References;
+use crate::registers::Registers;
 use crate::verify::Verifier;
 use crate::{AllocationError, Log, Place, assets};
 
@@ -29,6 +30,7 @@ pub struct State {
     /// Of each asset.
     pub(crate) supplies: Vec<Amount>,
     pub(crate) holds: Holds,
+    pub(crate) registers: Registers,
     pub(crate) governance: Governance,
     pub(crate) clock: Clock,
     /// No part of the state: it only saves work.
@@ -51,7 +53,7 @@ impl State {
         Ok(Self::assemble(
             genesis,
             Height::GENESIS,
-            (accounts, Holds::default()),
+            (accounts, Holds::default(), Registers::default()),
             (references, None),
             governance,
             clock,
@@ -61,14 +63,20 @@ impl State {
     pub(crate) fn assemble(
         genesis: &Genesis,
         height: Height,
-        (accounts, holds): (Accounts, Holds),
+        (accounts, holds, registers): (Accounts, Holds, Registers),
         (references, log): (References, Option<Log>),
         governance: Governance,
         clock: Clock,
     ) -> Self {
         let governance = governance.on(genesis, accounts.records.len());
-        let summary =
-            summarize(height, (&accounts, &holds), &references, log.as_ref(), &governance, &clock);
+        let summary = summarize(
+            height,
+            (&accounts, &holds, &registers),
+            &references,
+            log.as_ref(),
+            &governance,
+            &clock,
+        );
         let (network, window_blocks) = (genesis.hash(), genesis.window_blocks);
         let verifier = Arc::new(Verifier::for_node(network));
         Self {
@@ -81,6 +89,7 @@ impl State {
             references,
             log,
             holds,
+            registers,
             governance,
             clock,
             verifier,
@@ -88,10 +97,12 @@ impl State {
     }
 
     pub(crate) fn summarize_again(&mut self) {
-        let Self { accounts, holds, references, log, governance, clock, summary, .. } = self;
+        let Self {
+            accounts, holds, registers, references, log, governance, clock, summary, ..
+        } = self;
         *summary = summarize(
             summary.height,
-            (accounts, holds),
+            (accounts, holds, registers),
             references,
             log.as_ref(),
             governance,
@@ -110,6 +121,11 @@ impl State {
 
     pub fn time_ms(&self) -> u64 {
         self.clock.time_ms()
+    }
+
+    /// The clock after the open height, if its proposer's shows `clock_ms`.
+    pub(crate) fn clock_after(&self, clock_ms: u64) -> Clock {
+        self.clock.after(self.committee(), self.height().next(), clock_ms)
     }
 
     pub fn last_clock_ms(&self) -> u64 {
@@ -153,7 +169,7 @@ impl State {
 
 fn summarize(
     height: Height,
-    (accounts, holds): (&Accounts, &Holds),
+    (accounts, holds, registers): (&Accounts, &Holds, &Registers),
     references: &References,
     log: Option<&Log>,
     governance: &Governance,
@@ -161,8 +177,14 @@ fn summarize(
 ) -> StateSummary {
     StateSummary {
         log: log.map(Log::summary),
-        books: log
-            .map(|_| assets::books(governance, &accounts.holdings.supplies(), holds.slots.tree())),
+        books: log.map(|_| {
+            assets::books(
+                governance,
+                &accounts.holdings.supplies(),
+                holds.slots.tree(),
+                registers.summary(),
+            )
+        }),
         height,
         accounts: accounts.summary(),
         key_widths: accounts.widths.digest(),

@@ -11,6 +11,7 @@ pub fn judge(paid: &Paid) -> (&'static str, Option<String>) {
             Outcome::Held => ("held", None),
             Outcome::Declined => ("declined", None),
             Outcome::Expired => ("expired", None),
+            Outcome::Delivered => ("delivered", None),
             Outcome::Rejected(reason) => ("rejected", Some(reason.to_string())),
         },
         Paid::Conflict(Record { id, outcome: Outcome::Rejected(Reason::Cancelled), .. }) => {

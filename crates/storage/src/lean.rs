@@ -4,7 +4,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Body, Height, Tree, Witnesses, decode};
+use keyturn_chain::{Body, Height, Tree, Witnesses};
 
 use crate::{ChainReader, Proofs};
 
@@ -44,8 +44,9 @@ pub fn unchecked_lean_body<R: ChainReader + ?Sized>(chain: &R, height: Height) -
     let WitnessNote { tree, end } = chain.witness_note(height)?;
     let part = |range| chain.body_part(height, range).ok().flatten();
     let start = part(0..START_BYTES).filter(|start| !Body::is_pruned_encoding(start))?;
-    let (clock_ms, batches) = BorshDeserialize::deserialize(&mut &start[..]).ok()?;
-    let (controls, transfers, postings) = decode(&part(end as usize..usize::MAX)?).ok()?;
-    let witnesses = Witnesses::Pruned(tree);
-    Some(Body { clock_ms, batches, witnesses, controls, transfers, postings })
+    let start = BorshDeserialize::deserialize(&mut &start[..]).ok()?;
+    let rest = part(end as usize..usize::MAX)?;
+    let (next, mut rest) = rest.split_first_chunk()?;
+    let body = Body::read_after_witnesses(start, Witnesses::Pruned(tree), *next, &mut rest);
+    body.ok().filter(|_| rest.is_empty())
 }

@@ -12,7 +12,7 @@ use keyturn_crypto::{
 use serde::{Deserialize, Serialize};
 
 use super::{AccountStatus, Parameter};
-use crate::{AssetTerms, Epochs, Height, NewAsset, Tree, ValidatorId, Weight};
+use crate::{AccessChange, AssetTerms, Epochs, Height, NewAsset, Tree, ValidatorId, Weight};
 
 hex_bytes!(
     /// The hash of a proposal, its proposer and the sequence number that opened it.
@@ -64,6 +64,7 @@ pub enum Change {
     NewAsset(NewAsset),
     /// Retires these schemes for good.
     Retire(Retired),
+    Access(AccessChange),
 }
 
 impl Change {
@@ -75,6 +76,7 @@ impl Change {
             }
             Self::SuiteWithWindow(..) => Rule::LateKeyWindow.since(),
             Self::Retire(_) => Rule::Retirement.since(),
+            Self::Access(_) => Rule::Closure.since(),
             Self::Grants(_) => Rule::Grants.since(),
             Self::SetTimeBack(_) => Rule::ProposerTime.since(),
             Self::NameAsset(_) | Self::NewAsset(_) => Rule::Clearing.since(),

@@ -119,6 +119,11 @@ pub enum Refusal {
     SlowScheme,
     #[error("the quotas of that limit on accounts would promise more room than is left")]
     Overbooked,
+    #[error(
+        "a reader to remove is not listed, one to add is listed already or has no valid name, or there \
+         would be more than 256"
+    )]
+    BadReader,
 }
 
 /// Why a control message has no outcome and changes nothing.

@@ -15,7 +15,7 @@ use super::{
     AccountRules, AccountStatus, BlockSettings, Change, Parameter, ProposalId, Refusal,
     RetiredAccounts, Share, Statuses,
 };
-use crate::{AssetTerms, Height, LastingLimits, Tree, ValidatorId, Weight};
+use crate::{Access, AccessChange, AssetTerms, Height, LastingLimits, Tree, ValidatorId, Weight};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GovernanceView {
@@ -51,6 +51,9 @@ pub struct GovernanceView {
     pub operators: Vec<OperatorView>,
     /// Absent before protocol version 3.
     pub parameters: Option<ParametersView>,
+    /// Whether the network is closed, and its readers. Absent if it is open and has none.
+    #[serde(default, skip_serializing_if = "Access::is_open")]
+    pub access: Access,
 }
 
 /// The committee of the pending proposal if that has locked in, and else of rotated keys.
@@ -402,6 +405,7 @@ pub enum Summary {
     NameAsset(AssetTerms),
     NewAsset(AssetTerms),
     Retire(Retired),
+    Access(AccessChange),
 }
 
 impl Change {
@@ -422,6 +426,7 @@ impl Change {
             Self::NameAsset(terms) => Summary::NameAsset(*terms),
             Self::NewAsset(new) => Summary::NewAsset(new.terms()),
             Self::Retire(schemes) => Summary::Retire(schemes.clone()),
+            Self::Access(change) => Summary::Access(change.clone()),
             Self::Grants(tree) => Summary::Grants(*tree),
             Self::Parameters(parameters) => Summary::Parameters(parameters.clone()),
         }
@@ -446,6 +451,7 @@ impl fmt::Display for Summary {
                 let names: Vec<_> = schemes.iter().map(Scheme::to_string).collect();
                 write!(f, "retire {} for good", names.join(" and "))
             }
+            Self::Access(change) => change.fmt(f),
             Self::Grants(Tree { size, root }) => {
                 write!(f, "grant new keys by the list of {size} with the root {root}")
             }

@@ -106,6 +106,7 @@ impl Folder {
                     Fate::Own(Outcome::Held) => "held",
                     Fate::Own(Outcome::Declined) => "declined",
                     Fate::Own(Outcome::Expired) => "expired",
+                    Fate::Own(Outcome::Delivered) => "delivered",
                     Fate::Cancelled => "cancelled",
                     Fate::Conflict => "conflict",
                 };

@@ -9,4 +9,5 @@ mod orders;
 mod proof_files;
 #[path = "../../../crypto/tests/crypto/vectors.rs"]
 mod vectors;
+mod version_7;
 mod world;

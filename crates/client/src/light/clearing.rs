@@ -116,7 +116,8 @@ impl Light {
     /// As [`Self::hold`], from its receipt and its sender's statement through `tip`.
     async fn hold_in_statement(&self, id: TransferId, tip: Height) -> Result<(Hold, HoldState)> {
         let receipt = self.receipt(id).await?;
-        let hold = Hold::of(&receipt.transfer.order, receipt.header.height);
+        let hold =
+            Hold::of(&receipt.transfer.order, receipt.header.height, self.genesis().window_blocks);
         let hold = hold.filter(|_| receipt.outcome == Outcome::Held);
         let hold = hold.ok_or(Error::Unfit("this transfer has made no hold"))?;
         let (mut from, through) = (receipt.header.height, tip.max(receipt.header.height));

@@ -12,6 +12,7 @@ mod newest;
 mod options;
 mod proofs;
 mod receipts;
+mod register;
 mod standings;
 mod statements;
 mod survey;

@@ -1,6 +1,7 @@
 //! The schedule's rules and the leader rotation, on a chain with no network or transfers.
 
 mod acceptance;
+mod access;
 mod activation;
 mod assets;
 mod chain;

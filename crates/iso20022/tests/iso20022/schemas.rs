@@ -79,6 +79,7 @@ fn a_statement_is_valid_and_books_only_what_moved() {
         transfer: TransferId([other; 32]),
         reference: if other == 1 { bank.only(TRANSFER).reference } else { Reference([other; 16]) },
         details: Details { created: None, memo: Memo::new(memo).unwrap() },
+        annex: None,
         role,
         counterparty: account(other),
         amount: Amount(5),

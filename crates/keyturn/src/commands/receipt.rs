@@ -6,9 +6,9 @@ use std::path::PathBuf;
 use anyhow::Context;
 use keyturn_api::{DetailsRecord, OutcomeKind, TransferSummary};
 use keyturn_chain::{
-    AccountId, Action, Amount, Checkpoint, CheckpointStatus, Details, Header, Height, LogEntry,
-    LogReceipt, Order, Outcome, Pledge, Receipt, Reference, Subject, Support, Suspension, Transfer,
-    TransferId,
+    AccountId, Action, Amendment, Amount, Checkpoint, CheckpointStatus, Details, End, Fact, Header,
+    Height, LogEntry, LogFact, LogReceipt, Order, Outcome, Pledge, Purpose, ReasonCode, Receipt,
+    Reference, Subject, Support, Suspension, Transfer, TransferId, Verdict,
 };
 use keyturn_client::{HoldState, Light, Lookup, Paid, Record, ReferenceText};
 use keyturn_payments::judge;
@@ -254,6 +254,7 @@ fn record_of(subject: &Subject) -> Option<Record> {
     match subject {
         Subject::Transfer(receipt) => Some(Record::of(receipt)),
         Subject::Logged(receipt) => Some(Record::logged(&receipt.proof.entry)),
+        Subject::Fact(fact) => Some(Record::logged(&fact.inclusion.entry)),
         Subject::Block(_) => None,
     }
 }
@@ -268,26 +269,44 @@ fn name_of(subject: &Subject) -> Result<(AccountId, Reference)> {
         Subject::Logged(it) if it.order.is_none() => {
             Ok((it.proof.sender_id(), it.proof.entry.key.reference))
         }
-        _ => Ok(payer_of(order_of(subject)?, is_rejected(subject))),
+        _ => Ok(payer_of(&order_of(subject)?, is_rejected(subject))),
     }
 }
 
-fn order_of(subject: &Subject) -> Result<&Order> {
+fn order_of(subject: &Subject) -> Result<Order> {
     match subject {
-        Subject::Logged(receipt) => receipt.order.as_ref().ok_or_else(|| {
+        Subject::Logged(receipt) => receipt.order.clone().ok_or_else(|| {
             failure("invalid", "the file proves an outcome, but no receiver or amount")
         }),
-        Subject::Transfer(receipt) => Ok(&receipt.transfer.order),
+        Subject::Transfer(receipt) => Ok(receipt.transfer.order.clone()),
+        Subject::Fact(fact) => Ok(order_of_fact(fact)),
         Subject::Block(_) => Err(failure("invalid", "the file proves a block, and no transfer")),
     }
+}
+
+/// The log does not say which order has ended a hold, so one with the same effect stands for that.
+fn order_of_fact(LogFact { fact, inclusion, .. }: &LogFact) -> Order {
+    let (pledge, entry) = match fact {
+        Fact::Order(order) => return order.clone(),
+        Fact::End(pledge) => (pledge.clone(), &inclusion.entry),
+    };
+    let verdict = match entry.outcome {
+        Outcome::Settled => Verdict::Accept,
+        _ => Verdict::Decline(entry.reason_code()),
+    };
+    let order = End { pledge: pledge.clone(), verdict }.order(entry.height);
+    let is_expiry = entry.outcome == Outcome::Expired;
+    if is_expiry { Order { action: Action::Expire(pledge.into()), ..order } } else { order }
 }
 
 /// The receiver and the amount.
 fn payment_of(subject: &Subject) -> Result<(AccountId, Amount)> {
     let order = order_of(subject)?;
-    let names_a_payment = match order.action {
+    let names_a_payment = match &order.action {
         Action::Pay { .. } | Action::Open { .. } | Action::Hold { .. } => true,
+        Action::Message(message) => message.purpose != Purpose::Tell,
         Action::Accept(_) => !is_rejected(subject),
+        Action::End(end) => end.verdict == Verdict::Accept && !is_rejected(subject),
         _ => false,
     };
     if !names_a_payment {
@@ -379,6 +398,15 @@ fn describe(subject: &Subject) -> (Value, String) {
             with_header(describe_order(order, &Record::of(receipt)), &receipt.header)
         }
         Subject::Logged(receipt) => describe_entry(receipt),
+        Subject::Fact(fact) => {
+            let record = Record::logged(&fact.inclusion.entry);
+            let (mut fields, text) = describe_order(order_of_fact(fact), &record);
+            if let Fact::Order(_) = fact.fact {
+                return (fields, text);
+            }
+            (fields["id"], fields["ended_by"]) = (Value::Null, Value::Null);
+            (fields, text.replacen(&format!("\nid         {}", record.id), "", 1))
+        }
     }
 }
 
@@ -439,7 +467,7 @@ pub fn describe_action(order: &Order) -> String {
         )
     };
     match &order.action {
-        Action::Pay { .. } | Action::Bulk { .. } | Action::Atomic { .. } => {
+        Action::Pay { .. } | Action::Bulk { .. } | Action::Atomic { .. } | Action::Dispatch(_) => {
             format!("to         {other}\namount     {amount}")
         }
         Action::Cancel => "cancels    its reference".to_owned(),
@@ -451,6 +479,33 @@ pub fn describe_action(order: &Order) -> String {
         Action::Accept(hold) => ends("accepts", hold),
         Action::Decline(hold) => ends("declines", hold),
         Action::Expire(hold) => ends("returns", hold),
+        Action::End(end) => match end.verdict {
+            Verdict::Accept => ends("accepts", &end.pledge),
+            Verdict::Decline(ReasonCode::NONE) => ends("declines", &end.pledge),
+            Verdict::Decline(code) => {
+                format!("{}\nbecause    {code}", ends("declines", &end.pledge))
+            }
+        },
+        Action::Message(message) => {
+            let money = match message.purpose {
+                Purpose::Pay(_) => format!("to         {other}\namount     {amount}"),
+                Purpose::Hold(_) => format!("holds for  {other}\namount     {amount}"),
+                Purpose::Tell => format!("tells      {other}"),
+            };
+            format!("{money}\nmessage    {}", message.commitment)
+        }
+        Action::Amend(amendment) => match &**amendment {
+            Amendment::Add { agent, may_move, .. } => {
+                let moves = if *may_move { "\nmoves it   from any other account" } else { "" };
+                format!("lists      {other}\nas         {agent}{moves}")
+            }
+            Amendment::Remove(agent) => format!("removes    {agent}"),
+            Amendment::Forget(agent) => format!("forgets    {agent}"),
+            Amendment::Start => "starts     the register".to_owned(),
+        },
+        Action::Publish(it) => format!("publishes  the message key {}", it.key.fingerprint()),
+        Action::Lock { is_locked: true, .. } => format!("locks      {other}"),
+        Action::Lock { is_locked: false, .. } => format!("unlocks    {other}"),
         Action::Issue { .. } => format!("issues     {amount}"),
         Action::Redeem { .. } => format!("redeems    {amount}"),
         Action::Suspend { suspension: Suspension::None, .. } => format!("reinstates {other}"),
@@ -506,6 +561,7 @@ fn outcome_in_block(outcome: Outcome, height: Height) -> String {
         Outcome::Held => format!("held in block {height}, which pays nobody yet"),
         Outcome::Declined => format!("declined in block {height}, so the held money is back"),
         Outcome::Expired => format!("expired in block {height}, so the held money is back"),
+        Outcome::Delivered => format!("delivered in block {height}, which pays nobody"),
         Outcome::Rejected(reason) => format!("rejected in block {height}: {reason}"),
     }
 }

@@ -29,7 +29,7 @@ async fn all<T: borsh::BorshDeserialize>(net: &Net, path: &str, from: u64, to: u
 
 #[tokio::test]
 async fn every_described_route_answers_as_described() {
-    let net = Net::up(&Init { protocol_version: Some(ProtocolVersion::V5), ..settings(1) }).await;
+    let net = Net::up(&Init { protocol_version: Some(ProtocolVersion::V7), ..settings(1) }).await;
     let transfer = net.pay(0, 1, 5, 1);
     net.submit(0, &transfer).await.ok();
     let (receiver, amount) = (net.accounts.id(0), Amount(7));
@@ -58,6 +58,7 @@ async fn every_described_route_answers_as_described() {
         paths::NETWORK,
         paths::GENESIS,
         paths::SUPPLY,
+        paths::REGISTER,
         paths::HANDOVERS,
         paths::HANDOVER_DIFFS,
         paths::SCHEDULE,

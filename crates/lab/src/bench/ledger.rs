@@ -35,7 +35,7 @@ pub struct Args {
     /// Payments under one signature.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=256))]
     bulk: u16,
-    #[arg(long, default_value_t = ProtocolVersion::newest().0)]
+    #[arg(long, default_value_t = ProtocolVersion::usual().0)]
     protocol_version: u16,
     /// Payments a block.
     #[arg(long, default_value_t = 15_000, value_parser = clap::value_parser!(u32).range(1..=262_144))]

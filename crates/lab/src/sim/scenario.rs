@@ -144,7 +144,7 @@ impl Simulation {
         let mut goals = vec![Goal::SuiteWithWindow(Suite::HYBRID, window)];
         // A break of ML-DSA alone is survived only in the hybrid era.
         goals.extend((broken != Some(Scheme::ML_DSA_65)).then_some(Goal::Suite(Suite::LATTICE)));
-        let (newest, mut from) = (ProtocolVersion::newest(), 0);
+        let (newest, mut from) = (ProtocolVersion::usual(), 0);
         let has_parameters = self.genesis.version >= ProtocolVersion::V3;
         if !has_parameters && newest > ProtocolVersion::FIRST && self.rng.percent(60) {
             from = self.rng.index(goals.len() + 1) + 1;

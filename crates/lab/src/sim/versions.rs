@@ -23,9 +23,9 @@ pub fn draw_later_genesis(seed: Seed) -> ProtocolVersion {
         0..3 => ProtocolVersion::V3,
         3..7 => ProtocolVersion::V4,
         7..9 => ProtocolVersion::V5,
-        _ => ProtocolVersion::newest(),
+        _ => ProtocolVersion::usual(),
     };
-    version.min(ProtocolVersion::newest())
+    version.min(ProtocolVersion::usual())
 }
 
 impl Simulation {
@@ -33,7 +33,7 @@ impl Simulation {
     /// decides what the clients use of version 4.
     pub(super) fn draw_version_4(&mut self) {
         let (newest, goals, rng) =
-            (ProtocolVersion::newest(), &mut self.agenda.goals, &mut self.clients.rng);
+            (ProtocolVersion::usual(), &mut self.agenda.goals, &mut self.clients.rng);
         if !newest.has(Rule::JointAccounts) {
             return;
         }

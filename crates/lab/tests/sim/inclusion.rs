@@ -18,7 +18,7 @@ fn beside(weights: Vec<u64>, liars: usize, tactics: &[Tactic]) -> Simulation {
         outliers: false,
         epoch_blocks: 1000,
         window_blocks: 1200,
-        version: ProtocolVersion::newest(),
+        version: ProtocolVersion::usual(),
         ..Setup::new(weights.len())
     };
     let mut network = running_with(1, Setup { weights, ..setup });
@@ -94,7 +94,7 @@ fn honest_validators_that_have_each_failed_once_still_lead() {
 /// The liar and one honest node run ahead of the others, and so miss their lanes when a block is due.
 #[test]
 fn clocks_that_run_at_different_rates_leave_honest_validators_their_turns() {
-    let setup = Setup { version: ProtocolVersion::newest(), outliers: false, ..Setup::new(7) };
+    let setup = Setup { version: ProtocolVersion::usual(), outliers: false, ..Setup::new(7) };
     let mut network = running_with(1, Setup { weights: vec![3, 1, 3, 1, 1, 1, 1], ..setup });
     network.propose(Change::Parameters(vec![Parameter::BlockMs(1000)]), None);
     network.wait_for(|it| it.governance().parameters.unwrap().blocks.block_ms == 1000);

@@ -101,7 +101,7 @@ fn a_distrusted_lane_gets_in_though_the_others_cut_too_late_for_the_leader() {
 #[test]
 fn a_distrusted_lane_gets_in_though_every_block_is_late() {
     for (down, lag, spread) in [(0, 300, 0), (0, 300, 200), (2, 0, 700), (2, 300, 200)] {
-        let (version, latency) = (ProtocolVersion::newest(), Duration::from_millis(4));
+        let (version, latency) = (ProtocolVersion::usual(), Duration::from_millis(4));
         let mut network =
             running_with(2, Setup { version, latency, window_blocks: 300, ..Setup::new(7) });
         network.kill(7 - down..7);

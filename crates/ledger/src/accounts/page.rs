@@ -27,7 +27,7 @@ pub struct Narrow {
 const _: () = assert!(size_of::<Narrow>() + 2 * size_of::<usize>() <= 4096);
 const _: () = assert!(size_of::<[Record; PAGE_ACCOUNTS]>() + 2 * size_of::<usize>() <= 7168);
 
-/// The standing of a lasting account with no sent record, no hold and no suspension.
+/// The standing of a lasting account with no sent record, no hold, no suspension and no lock.
 #[derive(Debug, Clone, Copy)]
 #[repr(C, packed)]
 struct Brief {
@@ -48,6 +48,7 @@ impl Brief {
                 logged: EpochCount { epoch, count },
                 asset: AssetId(asset @ ..255),
                 suspension: Suspension::None,
+                is_locked: false,
                 held: Amount(0),
             }) => Some(Self { epoch, logged: count.try_into().ok()?, asset: asset as u8 }),
             _ => None,
@@ -152,6 +153,7 @@ mod tests {
             logged(65_536),
             Profile { asset: AssetId(255), ..plain },
             Profile { held: Amount(1), ..plain },
+            Profile { is_locked: true, ..plain },
             Profile { suspension: Suspension::Credits, ..plain },
             Profile { memory: Memory::Lasting { earlier: Some(Sent::default()) }, ..plain },
             Profile::new(AccountKind::Dated, AssetId::FIRST),

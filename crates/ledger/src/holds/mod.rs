@@ -8,9 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
-use keyturn_chain::{AccountId, Height, Hold, HoldProof, Reference, StateSummary, TransferId};
-use keyturn_crypto::Hash;
+use keyturn_chain::{
+    AccountId, AssetId, Height, Hold, HoldProof, Reference, StateSummary, TransferId,
+};
+use keyturn_crypto::{Hash, Rule};
 pub(crate) use pending::Pending;
+use room::Group;
 pub(crate) use room::Room;
 pub(crate) use slots::{Page, SlotChunks, Slots};
 
@@ -27,10 +30,11 @@ pub(crate) struct Holds {
 struct Indexes {
     by_name: HashMap<(AccountId, Reference), u32>,
     by_id: HashMap<TransferId, u32>,
-    /// How many each sender has, if it has any.
-    counts: HashMap<AccountId, u32>,
-    /// In the order in which they expire.
-    deadlines: BTreeSet<(Height, u32)>,
+    /// How many each group has, if it has any.
+    counts: HashMap<Group, u32>,
+    /// In the order in which they expire: all by height, and those with a deadline by that too.
+    untils: BTreeSet<(Height, u32)>,
+    deadlines: BTreeSet<(u64, u32)>,
     empty: BTreeSet<u32>,
 }
 
@@ -55,7 +59,15 @@ impl Holds {
     }
 
     pub fn open(&self) -> u32 {
-        self.indexes.deadlines.len() as u32
+        self.indexes.untils.len() as u32
+    }
+
+    fn count(&self, group: Group) -> u32 {
+        self.indexes.counts.get(&group).copied().unwrap_or(0)
+    }
+
+    pub fn has_room_for(&self, sender: AccountId, room: Room) -> bool {
+        room.takes(sender, |group| self.count(group))
     }
 
     pub fn change(&self, written: BTreeMap<u32, Option<Hold>>) -> Change {
@@ -79,8 +91,9 @@ impl Indexes {
         };
         self.by_name.insert(hold.pledge.name(), slot);
         self.by_id.insert(hold.id, slot);
-        self.deadlines.insert((hold.until, slot));
-        *self.counts.entry(hold.pledge.sender).or_default() += 1;
+        self.untils.insert((hold.until, slot));
+        self.deadlines.extend(hold.deadline.map(|deadline| (deadline, slot)));
+        Group::of(hold).for_each(|group| *self.counts.entry(group).or_default() += 1);
     }
 
     fn remove(&mut self, slot: u32, hold: Option<&Hold>) {
@@ -90,9 +103,14 @@ impl Indexes {
         };
         self.by_name.remove(&hold.pledge.name());
         self.by_id.remove(&hold.id);
-        self.deadlines.remove(&(hold.until, slot));
-        if let Entry::Occupied(count) = self.counts.entry(hold.pledge.sender) {
-            count.replace_entry_with(|_, count| Some(count - 1).filter(|left| *left > 0));
+        self.untils.remove(&(hold.until, slot));
+        if let Some(deadline) = hold.deadline {
+            self.deadlines.remove(&(deadline, slot));
+        }
+        for group in Group::of(hold) {
+            if let Entry::Occupied(count) = self.counts.entry(group) {
+                count.replace_entry_with(|_, count| Some(count - 1).filter(|left| *left > 0));
+            }
         }
     }
 }
@@ -113,6 +131,21 @@ impl State {
     /// slots, by level and place.
     pub fn hold_tree(&self) -> (StateSummary, impl FnMut(usize, usize) -> Hash + use<>) {
         (self.summary, self.holds.slots.clone().into_nodes())
+    }
+
+    /// The room on which a hold draws, if the account of this `number`, id and `asset` makes it for `receiver`.
+    pub(crate) fn room_for(
+        &self,
+        (number, sender, asset): (u32, &AccountId, AssetId),
+        receiver: &AccountId,
+    ) -> Room {
+        if [sender, receiver].iter().all(|it| self.registers.has_member(asset, it)) {
+            Room::Interbank { receiver: *receiver }
+        } else if self.governance.has(Rule::ReservedHolds) {
+            Room::reserved(number, self.governance.genesis_accounts())
+        } else {
+            Room::Common
+        }
     }
 
     pub fn open_holds(&self) -> u32 {

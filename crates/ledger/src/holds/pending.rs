@@ -5,15 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use hashbrown::HashMap;
 use keyturn_chain::{AccountId, Height, Hold, Reference};
 
-use super::{Holds, Room};
+use super::{Group, Holds, Room};
 
 pub struct Pending<'a> {
     before: &'a Holds,
     pub written: BTreeMap<u32, Option<Hold>>,
     /// The last slot that each new hold's name was given.
     added: HashMap<(AccountId, Reference), u32>,
-    counts: HashMap<AccountId, u32>,
-    open: u32,
+    /// Of the groups that this block has changed.
+    counts: HashMap<Group, u32>,
+    /// How many holds this block has made.
+    pub made: usize,
     /// The slots that this block has emptied.
     freed: BTreeSet<u32>,
     /// Of the slots that were empty or absent before the block, it has taken all below this.
@@ -23,7 +25,7 @@ pub struct Pending<'a> {
 impl<'a> Pending<'a> {
     pub fn new(before: &'a Holds) -> Self {
         let (written, added, counts, freed) = Default::default();
-        Self { before, written, added, counts, open: before.open(), freed, taken_below: 0 }
+        Self { before, written, added, counts, made: 0, freed, taken_below: 0 }
     }
 
     /// The open hold with this sender and reference, and its slot.
@@ -34,8 +36,10 @@ impl<'a> Pending<'a> {
         hold.filter(|hold| hold.pledge.name() == name).map(|hold| (slot, hold.clone()))
     }
 
-    pub fn has_room_for(&mut self, sender: AccountId, room: Room) -> bool {
-        room.allows(*self.count_of(sender), self.open)
+    pub fn has_room_for(&self, sender: AccountId, room: Room) -> bool {
+        room.takes(sender, |it| {
+            self.counts.get(&it).map_or_else(|| self.before.count(it), |it| *it)
+        })
     }
 
     /// Puts `hold` in the first empty slot.
@@ -47,29 +51,31 @@ impl<'a> Pending<'a> {
             self.taken_below = slot + 1;
         }
         self.added.insert(hold.pledge.name(), slot);
-        *self.count_of(hold.pledge.sender) += 1;
+        Group::of(&hold).for_each(|group| *self.count_of(group) += 1);
         self.written.insert(slot, Some(hold));
-        self.open += 1;
+        self.made += 1;
     }
 
     pub fn remove(&mut self, slot: u32, hold: &Hold) {
         self.written.insert(slot, None);
         self.freed.insert(slot);
-        *self.count_of(hold.pledge.sender) -= 1;
-        self.open -= 1;
+        Group::of(hold).for_each(|group| *self.count_of(group) -= 1);
     }
 
-    /// The holds that expire at the end of the block at `height`, in order. None of those is new.
-    pub fn due(&self, height: Height, most: usize) -> Vec<(u32, Hold)> {
-        let due = self.before.indexes.deadlines.range(..=(height, u32::MAX));
-        let open = due.filter(|(_, slot)| !self.written.contains_key(slot));
-        let holds =
-            open.filter_map(|&(_, slot)| Some((slot, self.before.slots.get(slot)?.clone())));
-        holds.take(most).collect()
+    /// The holds that expire at the end of the block at `height`, whose time is at least `earliest_ms`, in
+    /// order. None of those is new.
+    pub fn due(&self, height: Height, earliest_ms: u64, most: usize) -> Vec<(u32, Hold)> {
+        let Holds { indexes, slots } = self.before;
+        let open = |slot: u32| {
+            Some((slot, slots.get(slot).filter(|_| !self.written.contains_key(&slot))?))
+        };
+        let by_height = indexes.untils.range(..=(height, u32::MAX)).filter_map(|it| open(it.1));
+        let by_time = indexes.deadlines.range(..(earliest_ms, 0)).filter_map(|it| open(it.1));
+        let due = by_height.chain(by_time.filter(|(_, hold)| hold.until > height));
+        due.take(most).map(|(slot, hold)| (slot, hold.clone())).collect()
     }
 
-    fn count_of(&mut self, sender: AccountId) -> &mut u32 {
-        let before = || self.before.indexes.counts.get(&sender).copied().unwrap_or(0);
-        self.counts.entry(sender).or_insert_with(before)
+    fn count_of(&mut self, group: Group) -> &mut u32 {
+        self.counts.entry(group).or_insert_with(|| self.before.count(group))
     }
 }

@@ -1,8 +1,30 @@
 //! Who may have another of the limited number of open holds (journal/version-6.md).
 
-/// The most holds that are open at once.
+use keyturn_chain::{AccountId, Hold};
+
+/// The most holds that are open at once. As many more can be interbank.
 const MAX_OPEN: u32 = 1 << 20;
 const QUARTER: u32 = MAX_OPEN / 4;
+
+/// Some of the open holds, whose number the rules for room ask for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Group {
+    /// Those that are not interbank: all, or one sender's.
+    Ordinary(Option<AccountId>),
+    Interbank(Option<AccountId>),
+    /// The interbank ones of a sender for a receiver.
+    Pair(AccountId, AccountId),
+}
+
+impl Group {
+    /// Those in which `hold` counts.
+    pub fn of(hold: &Hold) -> impl Iterator<Item = Self> + use<> {
+        let (sender, receiver) = (hold.pledge.sender, hold.pledge.receiver);
+        let kind = if hold.is_interbank { Self::Interbank } else { Self::Ordinary };
+        let pair = hold.is_interbank.then_some(Self::Pair(sender, receiver));
+        [kind(None), kind(Some(sender))].into_iter().chain(pair)
+    }
+}
 
 /// The part of the holds that one account may draw on.
 #[derive(Debug, Clone, Copy)]
@@ -12,6 +34,9 @@ pub enum Room {
     /// Half are common, and a quarter is for accounts that have none. The rest is kept in quotas for
     /// the accounts of genesis, of which nobody can make more.
     Reserved { quota: u32 },
+    /// The room that members have for each other. It goes by pairs, so that a silent `receiver` uses up
+    /// only the room for itself.
+    Interbank { receiver: AccountId },
 }
 
 impl Room {
@@ -20,10 +45,16 @@ impl Room {
         Self::Reserved { quota }
     }
 
-    /// Whether an account with its `own` holds gets another while `all` are open. It draws on the common
-    /// room only while several times its own is left, so those with many leave room for those with few.
-    pub fn allows(self, own: u32, all: u32) -> bool {
+    /// Whether `sender` gets another hold, given the `count` of each group. It draws on the common room
+    /// only while several times its own is left, so those with many leave room for those with few.
+    pub fn takes(self, sender: AccountId, count: impl Fn(Group) -> u32) -> bool {
+        let kind =
+            if matches!(self, Self::Interbank { .. }) { Group::Interbank } else { Group::Ordinary };
+        let (own, all) = (count(kind(Some(sender))), count(kind(None)));
         match self {
+            Self::Interbank { receiver } => {
+                3 * count(Group::Pair(sender, receiver)) + own + all < MAX_OPEN
+            }
             Self::Common => 8 * own + all < MAX_OPEN,
             Self::Reserved { quota } => {
                 3 * own + all < 2 * QUARTER
@@ -41,6 +72,35 @@ mod tests {
     use super::*;
 
     const BANKS: u32 = 40;
+
+    impl Room {
+        fn allows(self, own: u32, all: u32) -> bool {
+            self.takes(
+                AccountId::default(),
+                |it| if it == Group::Ordinary(None) { all } else { own },
+            )
+        }
+    }
+
+    #[test]
+    fn the_holds_of_all_banks_for_a_silent_one_leave_each_of_them_room_for_the_others() {
+        let bank = |number: u32| AccountId([number as u8; 32]);
+        let mut counts = std::collections::HashMap::<Group, u32>::new();
+        let mut hold = |sender, receiver| {
+            let count = |group| counts.get(&group).copied().unwrap_or(0);
+            let is_taken = Room::Interbank { receiver }.takes(sender, count);
+            for group in [
+                Group::Interbank(None),
+                Group::Interbank(Some(sender)),
+                Group::Pair(sender, receiver),
+            ] {
+                *counts.entry(group).or_default() += u32::from(is_taken);
+            }
+            is_taken
+        };
+        while (1..BANKS).filter(|payer| hold(bank(*payer), bank(0))).count() > 0 {}
+        assert!((0..14_000).all(|_| hold(bank(1), bank(2))));
+    }
 
     /// Each of the `accounts` in turn takes all the holds that it may. Returns the fewest that one got.
     fn fill(all: &mut u32, accounts: Range<u32>) -> u32 {

@@ -1,13 +1,15 @@
 //! Making holds, and the three ways in which one ends.
 
-use keyturn_chain::{Amount, Hold, Outcome, Pledge, Reason, Role, Transfer};
+use keyturn_chain::{
+    Amount, End, Hold, LogEntry, Outcome, Place, Pledge, Reason, ReasonCode, Role, Transfer,
+    Verdict,
+};
 use keyturn_crypto::{Hash, Rule};
 
 use super::members::Member;
 use super::settlement::{Decision, Settlement, require};
 use crate::holds::Room;
-
-const MAX_EXPIRIES: usize = 4096;
+use crate::rules::Rules;
 
 /// An open hold, with its slot and those of its two accounts.
 pub struct Found {
@@ -18,18 +20,40 @@ pub struct Found {
 }
 
 impl Settlement<'_> {
-    pub fn hold(&mut self, member: &Member<'_>) -> Decision {
-        let hold = Hold::with_id(member.cleared.id, member.whole, self.rules.height);
-        let hold = hold.expect("it asks for a hold");
+    /// The room on which `member` draws, if it asks for a hold.
+    #[inline]
+    fn room_for(&self, member: &Member<'_>) -> Option<Room> {
+        let (receiver, _) = member.whole.holds(member.index as usize)?;
+        let asset = self.touched.tally(member.sender).asset;
+        Some(
+            self.state
+                .room_for((member.cleared.held.sender, &member.whole.sender, asset), receiver),
+        )
+    }
+
+    /// Whether `member` is a hold that is dropped, and not rejected, for want of room. A block makes no
+    /// more holds than it can expire.
+    #[inline]
+    pub fn is_crowded_out(&self, member: &Member<'_>) -> bool {
+        let is_full = |room| {
+            self.holds.made >= self.rules.max_expiries()
+                || !self.holds.has_room_for(member.whole.sender, room)
+        };
+        self.rules.has(Rule::CreditTransfers)
+            && self.room_for(member).is_some_and(is_full)
+            && !self.rules.is_surely_late(self.form.deadline(member))
+    }
+
+    pub fn hold(&mut self, member: &Member<'_>, deadline: Option<u64>) -> Decision {
+        let asking = (member.cleared.id, member.whole, member.index as usize);
+        let hold = Hold::of_member(asking, self.rules.height, self.rules.window_blocks);
+        let (hold, room) = hold.zip(self.room_for(member)).expect("it asks for a hold");
+        let hold = Hold { deadline, is_interbank: matches!(room, Room::Interbank { .. }), ..hold };
         let Hold { pledge, until, .. } = &hold;
         let receiver = self.payee(member, &pledge.receiver, pledge.amount)?;
         let lives = 1..=Hold::max_blocks(self.rules.window_blocks);
         require(lives.contains(&until.since(self.rules.height)), Reason::BadDuration)?;
         require(self.holds.find(pledge.name()).is_none(), Reason::HoldExists)?;
-        let room = match self.rules.has(Rule::ReservedHolds) {
-            true => Room::reserved(member.cleared.held.sender, self.governance.genesis_accounts()),
-            false => Room::Common,
-        };
         require(self.holds.has_room_for(pledge.sender, room), Reason::TooManyHolds)?;
         self.debit(member.sender, Role::Reserver, pledge.amount)?;
         self.held(member.sender).0 += pledge.amount.0;
@@ -46,11 +70,8 @@ impl Settlement<'_> {
         terms: Option<Hash>,
     ) -> Decision {
         let found = self.acceptable(member, pledge, terms)?;
-        self.release(&found);
         self.note(member.sender, Role::Ender);
-        self.note(found.debtor, Role::Debtor);
-        self.credit(found.creditor, Role::Receiver, pledge.amount);
-        Ok(Outcome::Settled)
+        Ok(self.pay_out(&found))
     }
 
     pub fn acceptable(
@@ -65,6 +86,8 @@ impl Settlement<'_> {
             Some(_) => require(hold.terms == terms || self.form.is_listed(), Reason::WrongTerms)?,
             None => require(member.sender == creditor, Reason::NotTheReceiver)?,
         }
+        self.timing.meet(hold.deadline)?;
+        require(!self.touched.tally(debtor).is_locked, Reason::Locked)?;
         let [debtor, creditor] = [debtor, creditor].map(|slot| self.touched.tally(slot).suspension);
         require(!debtor.stops_debits(), Reason::PayerSuspended)?;
         require(!creditor.stops_credits(), Reason::ReceiverSuspended)?;
@@ -72,22 +95,35 @@ impl Settlement<'_> {
     }
 
     pub fn decline(&mut self, member: &Member<'_>, pledge: &Pledge) -> Decision {
-        let found = self.pledged(pledge)?;
-        require(member.sender == found.creditor, Reason::NotTheReceiver)?;
+        let found = self.declinable(member, pledge)?;
         self.note(member.sender, Role::Ender);
-        self.give_back(&found);
-        Ok(Outcome::Declined)
+        Ok(self.give_back(&found, Outcome::Declined, ReasonCode::NONE))
+    }
+
+    fn declinable(&mut self, member: &Member<'_>, pledge: &Pledge) -> Result<Found, Reason> {
+        let found = self.pledged(pledge)?;
+        require(member.sender == found.creditor, Reason::NotTheReceiver).map(|()| found)
+    }
+
+    pub fn end(&mut self, member: &Member<'_>, End { pledge, verdict }: &End) -> Decision {
+        match *verdict {
+            Verdict::Accept => self.acceptable(member, pledge, None).map(|it| self.pay_out(&it)),
+            Verdict::Decline(code) => {
+                let found = self.declinable(member, pledge)?;
+                Ok(self.give_back(&found, Outcome::Declined, code))
+            }
+        }
     }
 
     /// Ends the holds that are due, and gives what the body lists for them.
     pub fn expire(&mut self) -> Vec<(Transfer, Outcome)> {
-        // With more, a small block's body could be over three times its limit, which no peer takes.
-        let due = self.holds.due(self.rules.height, MAX_EXPIRIES.min(self.rules.max_outcomes / 4));
+        let Rules { height, earliest_ms, window_blocks, .. } = self.rules;
+        let due = self.holds.due(height, earliest_ms, self.rules.max_expiries());
         let expire = |(slot, hold): (u32, Hold)| {
             let found = self.with_accounts(slot, hold);
-            self.give_back(&found);
+            self.give_back(&found, Outcome::Expired, ReasonCode::NONE);
             self.touched.position += 1;
-            (Transfer::bare(found.hold.expiry(self.rules.window_blocks)), Outcome::Expired)
+            (Transfer::bare(found.hold.expiry(height, window_blocks)), Outcome::Expired)
         };
         due.into_iter().map(expire).collect()
     }
@@ -104,13 +140,31 @@ impl Settlement<'_> {
         Found { slot, hold, debtor, creditor }
     }
 
-    fn give_back(&mut self, found: &Found) {
-        self.release(found);
-        self.credit(found.debtor, Role::Debtor, found.hold.pledge.amount);
-        self.note(found.creditor, Role::Creditor);
+    fn pay_out(&mut self, found: &Found) -> Outcome {
+        self.release(found, Outcome::Settled, ReasonCode::NONE);
+        self.note(found.debtor, Role::Debtor);
+        self.credit(found.creditor, Role::Receiver, found.hold.pledge.amount);
+        Outcome::Settled
     }
 
-    fn release(&mut self, Found { slot, hold, debtor, .. }: &Found) {
+    fn give_back(&mut self, found: &Found, outcome: Outcome, code: ReasonCode) -> Outcome {
+        self.release(found, outcome, code);
+        self.credit(found.debtor, Role::Debtor, found.hold.pledge.amount);
+        self.note(found.creditor, Role::Creditor);
+        outcome
+    }
+
+    fn release(
+        &mut self,
+        Found { slot, hold, debtor, .. }: &Found,
+        outcome: Outcome,
+        code: ReasonCode,
+    ) {
+        if self.rules.has(Rule::CreditTransfers) && hold.pledge.details.created.is_none() {
+            let place = Place { height: self.rules.height, position: self.touched.position };
+            let payer = self.touched.records[*debtor as usize].0;
+            self.ended.push(LogEntry::of_end(place, (payer, &hold.pledge), outcome, code));
+        }
         self.holds.remove(*slot, hold);
         self.held(*debtor).0 -= hold.pledge.amount.0;
     }

@@ -32,17 +32,21 @@ impl Settlement<'_> {
         account: &AccountId,
         suspension: Suspension,
     ) -> Decision {
-        let asset = self.issued_by(member)?;
-        let slot = self.find(account).ok_or(Reason::UnknownReceiver)?;
-        require(self.touched.tally(slot).asset == asset, Reason::WrongAsset)?;
+        let slot = self.account_in(self.issued_by(member)?, account)?;
         self.touched.record_mut(slot).start_profile().suspension = suspension;
         self.note(member.sender, Role::Suspender);
         self.note(slot, suspension.role());
         Ok(Outcome::Settled)
     }
 
+    /// The slot of `account`, if that is of `asset`.
+    pub fn account_in(&mut self, asset: AssetId, account: &AccountId) -> Result<u32, Reason> {
+        let slot = self.find(account).ok_or(Reason::UnknownReceiver)?;
+        require(self.touched.tally(slot).asset == asset, Reason::WrongAsset).map(|()| slot)
+    }
+
     /// The asset of the member's sender, if that is its issuer.
-    fn issued_by(&self, member: &Member<'_>) -> Result<AssetId, Reason> {
+    pub fn issued_by(&self, member: &Member<'_>) -> Result<AssetId, Reason> {
         let asset = self.touched.tally(member.sender).asset;
         let issuer = self.governance.asset_terms(asset).map(|terms| terms.issuer);
         require(issuer == Some(member.whole.sender), Reason::NotTheIssuer).map(|()| asset)

@@ -49,6 +49,10 @@ impl Settlement<'_> {
 
     pub fn claim(&mut self, member: &Member<'_>, keys: &Owner) -> Decision {
         self.claimed.insert(member.sender);
+        if self.rules.has(Rule::Registers) {
+            self.touched.record_mut(member.sender).start_profile().is_locked = false;
+            self.shut_mailbox(member.sender);
+        }
         let keys = AccountKeys::new(keys).expect("the gate lets no empty keys through");
         self.replace_keys(member.sender, keys)
     }

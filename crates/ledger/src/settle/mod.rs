@@ -10,21 +10,27 @@ mod holding;
 mod issuing;
 mod keys;
 mod members;
+mod registering;
 mod running;
 mod settlement;
+mod timing;
 mod touched;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use keyturn_chain::{
-    Amount, Body, Hold, LogEntry, LogKey, Order, Outcome, Posting, Reason, Transfer, TransferId,
+    Amount, AssetId, Body, Hold, LogEntry, LogKey, Order, Outcome, Posting, Reason, Transfer,
+    TransferId,
 };
 use keyturn_crypto::Rule;
 use keyturn_governance::Quotas;
 
+use self::members::Member;
 use self::settlement::{Decided, Settlement};
 use crate::accounts::Record;
 use crate::clear::Cleared;
+use crate::registers::Book;
 use crate::rules::Rules;
 use crate::{State, parallel};
 
@@ -37,8 +43,16 @@ pub enum Form<'a> {
 }
 
 impl Form<'_> {
-    fn is_listed(self) -> bool {
+    pub fn is_listed(self) -> bool {
         matches!(self, Self::Listed(..))
+    }
+
+    #[inline]
+    fn deadline(self, member: &Member<'_>) -> Option<u64> {
+        match self {
+            Self::Signed => member.whole.as_dispatch()?.part(member.index as usize).deadline,
+            Self::Listed(body, _) => body.enclosures.deadline(member.place),
+        }
     }
 
     /// Fails if the body lists, for the member at `place`, a rejection that only its witness can explain.
@@ -73,6 +87,10 @@ pub struct Writes {
     pub supplies: Vec<Amount>,
     /// The slots of holds that have changed.
     pub holds: BTreeMap<u32, Option<Hold>>,
+    /// The registers that may have.
+    pub books: BTreeMap<AssetId, Book>,
+    /// The times that the block could have with the same outcomes.
+    pub times: RangeInclusive<u64>,
     pub trace: Trace,
 }
 
@@ -91,18 +109,30 @@ impl State {
     /// so have the outcomes: `None` if it is not cleared, repeats one of this block, or finds no room.
     pub(crate) fn settle<'a>(
         &'a self,
-        form: Form<'a>,
+        (form, clock_ms): (Form<'a>, u64),
         orders: impl Iterator<Item = &'a Order>,
         cleared: &[&'a [Option<Cleared>]],
     ) -> (Vec<Option<Outcome>>, Writes) {
         let (members, touched) = members::fetch(&self.accounts, orders, cleared);
-        let mut settlement = Settlement::new(self, form, touched, members.len());
+        let time_ms = self.clock_after(clock_ms).time_ms();
+        let mut settlement = Settlement::new(self, (form, time_ms), touched, members.len());
         settlement.take(&members);
         let expiries = settlement.expire();
         let expired = expiries.iter().map(|(transfer, _)| &transfer.order);
         let expired = Vec::from_iter(Order::ids(expired.clone()).zip(expired));
         settlement.add_new_asset();
-        let Settlement { rules, decided, mut touched, quotas, supplies, holds, .. } = settlement;
+        let Settlement {
+            rules,
+            decided,
+            mut touched,
+            quotas,
+            supplies,
+            holds,
+            ended,
+            books,
+            timing,
+            ..
+        } = settlement;
         let account_count = touched.accounts;
 
         let post = || {
@@ -113,25 +143,31 @@ impl State {
             let mut outcomes = vec![None; cleared.iter().map(|some| some.len()).sum()];
             decided.iter().for_each(|it| outcomes[it.member.place as usize] = Some(it.outcome));
             let each = decided.iter().map(|it| (it.member.cleared.id, it.member.cleared.held));
-            (outcomes, each.collect::<(Vec<_>, _)>(), logged(&decided, &rules))
+            (outcomes, each.collect::<(Vec<_>, _)>(), logged(&decided, ended, &rules))
         };
         let ((postings, records), (outcomes, (mut ids, used), logged)) =
             parallel::join(decided.len(), post, list);
         ids.extend(expired.into_iter().map(|(id, _)| id));
         let trace = Trace { postings, ids, logged, expiries };
+        let (holds, times) = (holds.written, timing.into_span());
         (
             outcomes,
-            Writes { records, used, quotas, account_count, supplies, holds: holds.written, trace },
+            Writes { records, used, quotas, account_count, supplies, holds, books, times, trace },
         )
     }
 }
 
-fn logged(decided: &[Decided<'_>], rules: &Rules<'_>) -> Vec<LogEntry> {
+fn logged(decided: &[Decided<'_>], ended: Vec<LogEntry>, rules: &Rules<'_>) -> Vec<LogEntry> {
     let decided = if rules.has(Rule::LastingReferences) { decided } else { &[] };
     let mut entries = Vec::with_capacity(decided.len());
     entries.extend((0..).zip(decided).filter_map(|(position, &Decided { member, outcome })| {
         let Cleared { id: transfer, held: key, log_room, .. } = *member.cleared;
         log_room.map(|_| LogEntry { key, height: rules.height, position, transfer, outcome })
     }));
+    if !ended.is_empty() {
+        entries.extend(ended);
+        // This sort merges the two runs in one pass.
+        entries.sort_by_key(LogEntry::rank);
+    }
     entries
 }

@@ -1,18 +1,25 @@
 //! Gives a block's members their outcomes, one after the other.
 
+use std::collections::BTreeMap;
+
 use hashbrown::{HashMap, HashSet};
-use keyturn_chain::{AccountId, Action, Amount, Outcome, Reason, Role};
+use keyturn_chain::{
+    AccountId, Action, Amount, AssetId, LogEntry, Message, Outcome, Purpose, Reason, Role,
+};
 use keyturn_crypto::Rule;
 use keyturn_governance::{Governance, Quotas};
 
 use super::Form;
 use super::early::LongOrder;
 use super::members::Member;
+use super::timing::Timing;
 use super::touched::Touched;
 use crate::State;
-use crate::accounts::Accounts;
 use crate::holds::Pending;
+use crate::registers::Book;
 use crate::rules::{Filled, Rules};
+
+const WEIGHT_BYTES: usize = 1024;
 
 /// A member with its outcome.
 pub struct Decided<'a> {
@@ -30,7 +37,8 @@ pub fn require(holds: bool, reason: Reason) -> Result<(), Reason> {
 
 /// The accounts and references as the block's transfers so far leave them.
 pub struct Settlement<'a> {
-    pub before: &'a Accounts,
+    /// As it was before the block.
+    pub state: &'a State,
     pub governance: &'a Governance,
     pub rules: Rules<'a>,
     pub form: Form<'a>,
@@ -40,6 +48,13 @@ pub struct Settlement<'a> {
     pub quotas: Quotas,
     pub supplies: Vec<Amount>,
     pub holds: Pending<'a>,
+    /// What the log gets for the holds that have ended.
+    pub ended: Vec<LogEntry>,
+    /// The registers that orders have touched.
+    pub books: BTreeMap<AssetId, Book>,
+    pub timing: Timing,
+    /// The length of each listed message that weighs more than 1, by its position.
+    long_letters: HashMap<u32, usize>,
     /// The slots of the accounts that have claimed new keys.
     pub claimed: HashSet<u32>,
     pub long_order: Option<LongOrder>,
@@ -52,9 +67,18 @@ pub struct Settlement<'a> {
 }
 
 impl<'a> Settlement<'a> {
-    pub fn new(state: &'a State, form: Form<'a>, touched: Touched<'a>, members: usize) -> Self {
+    pub fn new(
+        state: &'a State,
+        (form, time_ms): (Form<'a>, u64),
+        touched: Touched<'a>,
+        members: usize,
+    ) -> Self {
+        let envelopes =
+            if let Form::Listed(body, _) = form { &body.enclosures.envelopes[..] } else { &[] };
+        let letters =
+            envelopes.iter().flat_map(|it| &it.letters).map(|(at, bytes)| (*at, bytes.len()));
         Self {
-            before: &state.accounts,
+            state,
             governance: &state.governance,
             rules: Rules::of(state),
             form,
@@ -63,6 +87,10 @@ impl<'a> Settlement<'a> {
             quotas: state.governance.quotas(),
             supplies: state.supplies.clone(),
             holds: Pending::new(&state.holds),
+            ended: Vec::new(),
+            books: BTreeMap::new(),
+            timing: Timing::at(time_ms),
+            long_letters: letters.filter(|(_, bytes)| *bytes > WEIGHT_BYTES).collect(),
             claimed: HashSet::new(),
             long_order: None,
             decided: Vec::with_capacity(members),
@@ -96,6 +124,9 @@ impl<'a> Settlement<'a> {
         let is_within_its_kind = match whole.action {
             Action::Open { .. } => self.opened.len() < self.rules.max_openings,
             Action::Claim { .. } => !self.claimed.contains(&sender),
+            Action::Hold { .. } | Action::Message(_) | Action::Dispatch(_) => {
+                !self.is_crowded_out(&members[0])
+            }
             _ => true,
         };
         let deciding = if self.rules.has(Rule::BoundedLog) { members } else { &members[..1] };
@@ -111,7 +142,7 @@ impl<'a> Settlement<'a> {
     pub fn record(&mut self, member: &'a Member<'a>, decision: Decision) {
         self.is_used[member.first_claimant as usize] = true;
         if member.cleared.log_room.is_some() {
-            self.touched.tallies[member.sender as usize].undated += 1;
+            self.touched.tallies[member.sender as usize].undated += self.weight(member);
             self.undated += 1;
         }
         if decision.is_err() {
@@ -121,10 +152,25 @@ impl<'a> Settlement<'a> {
         self.touched.position += 1;
     }
 
+    /// What a lasting member counts toward its sender's limit: 1 for each started KiB of a message.
+    #[inline]
+    fn weight(&self, member: &Member<'_>) -> u32 {
+        let bytes = match &member.whole.action {
+            Action::Dispatch(it) => {
+                it.part(member.index as usize).ciphertext.as_ref().map(|it| it.len())
+            }
+            Action::Message(_) => self.long_letters.get(&member.place).copied(),
+            _ => return 1,
+        };
+        bytes.map_or(1, |bytes| bytes.div_ceil(WEIGHT_BYTES) as u32)
+    }
+
     #[inline]
     fn decide(&mut self, member: &Member<'_>) -> Decision {
         self.form.witnessed(member.place)?;
-        match &member.whole.action {
+        let deadline = self.form.deadline(member);
+        self.timing.meet(deadline)?;
+        match member.whole.action_at(member.index as usize) {
             Action::Pay { .. } | Action::Bulk { .. } => self.pay(member),
             Action::Open { keys, amount, kind, asset } => {
                 self.open(member, (keys, *kind, *asset), *amount)
@@ -135,12 +181,30 @@ impl<'a> Settlement<'a> {
             Action::Issue { amount } => self.issue(member, *amount),
             Action::Redeem { amount } => self.redeem(member, *amount),
             Action::Suspend { account, suspension } => self.suspend(member, account, *suspension),
-            Action::Hold { .. } => self.hold(member),
+            Action::Hold { .. } => self.hold(member, deadline),
             Action::Accept(pledge) => self.accept(member, pledge, None),
             Action::Decline(pledge) => self.decline(member, pledge),
             Action::Expire(_) => Err(Reason::NotTheReceiver),
+            Action::Message(message) => match message.purpose {
+                Purpose::Pay(_) => self.pay(member),
+                Purpose::Hold(_) => self.hold(member, deadline),
+                Purpose::Tell => self.tell(member, message),
+            },
+            Action::End(end) => self.end(member, end),
+            Action::Amend(amendment) => self.amend(member, amendment),
+            Action::Publish(publication) => self.publish(member, publication),
+            Action::Lock { account, is_locked } => self.lock(member, account, *is_locked),
             Action::Atomic { .. } => unreachable!("it is taken whole"),
+            Action::Dispatch(_) => unreachable!("it is no member of another"),
         }
+    }
+
+    /// The gate has seen the receiver's mailbox, so only a forged body can name no account.
+    fn tell(&mut self, member: &Member<'_>, message: &Message) -> Decision {
+        let receiver = self.find(&message.receiver).ok_or(Reason::UnknownReceiver)?;
+        self.note(member.sender, Role::Teller);
+        self.note(receiver, Role::Told);
+        Ok(Outcome::Delivered)
     }
 
     #[inline]
@@ -171,7 +235,7 @@ impl<'a> Settlement<'a> {
 
     /// The slot of any account that is open by now.
     pub fn find(&mut self, id: &AccountId) -> Option<u32> {
-        let number = self.before.number(id).or_else(|| self.opened.get(id).copied());
+        let number = self.state.accounts.number(id).or_else(|| self.opened.get(id).copied());
         number.map(|number| self.touched.slot(number))
     }
 

@@ -32,11 +32,12 @@ pub struct Tally {
     pub balance: Amount,
     /// Those of this block.
     pub entries: u32,
-    /// Its own orders with no `created` that have outcomes in this block.
+    /// Its own lasting orders that have outcomes in this block. A long message counts as several.
     pub undated: u32,
     pub asset: AssetId,
-    /// The one from before the block.
+    /// These two are as they were before the block.
     pub suspension: Suspension,
+    pub is_locked: bool,
 }
 
 /// What an entry has beyond its transfer and outcome.
@@ -51,7 +52,14 @@ pub struct Line {
 impl Tally {
     fn of((_, record): &(u32, Record)) -> Self {
         let (asset, suspension) = (record.standing.asset(), record.standing.suspension());
-        Self { balance: record.posting.balance, entries: 0, undated: 0, asset, suspension }
+        Self {
+            balance: record.posting.balance,
+            entries: 0,
+            undated: 0,
+            asset,
+            suspension,
+            is_locked: record.standing.is_locked(),
+        }
     }
 }
 

@@ -12,6 +12,7 @@ use crate::State;
 use crate::accounts::{AccountKeys, KeyStore, Pages, View, Written};
 use crate::holds::Slots;
 use crate::references::Run;
+use crate::registers::Registers;
 
 /// A state as it was at one height. It shares its memory with the live state, which copies each page
 /// that it changes meanwhile, so turn it into chunks soon.
@@ -21,6 +22,7 @@ pub struct Frozen {
     pub(super) records: Pages,
     pub(super) runs: Vec<Run>,
     pub(super) holds: Slots,
+    pub(super) registers: Registers,
     pub(super) written: Written,
     pub(super) key_store: Option<Arc<KeyStore>>,
 }
@@ -42,7 +44,10 @@ impl State {
         let holds = u64::from(self.holds.open()) * size_of::<Hold>() as u64;
         let accounts = u64::from(self.accounts.records.len()) * ACCOUNT_BYTES;
         let long_key_bytes = self.accounts.holdings.long_key_bytes;
-        StateSize { bytes: accounts + long_key_bytes + references + keys + holds, long_key_bytes }
+        StateSize {
+            bytes: accounts + long_key_bytes + references + keys + holds + self.registers.bytes(),
+            long_key_bytes,
+        }
     }
 
     /// Takes note that a full snapshot of it is written, from which later increments start.
@@ -87,6 +92,7 @@ impl State {
             records: accounts.records.clone(),
             runs,
             holds: self.holds.slots.clone(),
+            registers: self.registers.clone(),
             written: accounts.written.clone(),
             key_store: accounts.key_store.clone(),
         }
@@ -115,7 +121,7 @@ impl Frozen {
     }
 
     fn into_stored_chunks(self) -> impl Iterator<Item = io::Result<Vec<u8>>> + Send {
-        let Self { manifest, records, runs, holds, key_store, .. } = self;
+        let Self { manifest, records, runs, holds, registers, key_store, .. } = self;
         let lengths = manifest.account_chunks().map(|chunk| chunk.accounts.len() as u32);
         let accounts = records.split(lengths.collect::<Vec<_>>().into_iter());
         let references = manifest.run_chunks().into_iter().map(move |chunk| {
@@ -124,6 +130,12 @@ impl Frozen {
         let keys = manifest.key_chunks().into_iter().map(|chunk| encode(&chunk.keys()));
         let accounts = accounts
             .map(move |it| encode_list(it.iter().map(View::to_record), key_store.as_deref()));
-        accounts.chain(references.chain(keys).chain(holds.into_chunks()).map(Ok))
+        accounts.chain(
+            references
+                .chain(keys)
+                .chain(holds.into_chunks())
+                .chain(registers.into_chunks())
+                .map(Ok),
+        )
     }
 }

@@ -52,7 +52,7 @@ impl Frozen {
     /// The increment over the snapshot of height `base`: the manifest, and a part for each chunk.
     /// The state must have [begun its increment](crate::State::begin_increment) there.
     pub fn into_increment(self, base: Height) -> impl Iterator<Item = io::Result<Vec<u8>>> + Send {
-        let Self { manifest, records, runs, holds, written, key_store } = self;
+        let Self { manifest, records, runs, holds, registers, written, key_store } = self;
         let chunks: Vec<_> = manifest.account_chunks().map(|chunk| chunk.accounts).collect();
         let lengths: Vec<_> = chunks.iter().map(|numbers| numbers.len() as u32).collect();
         let accounts =
@@ -70,9 +70,13 @@ impl Frozen {
             encode_sized(&newer.map(|run| &*run.held).collect::<Vec<_>>())
         });
         let keys = manifest.key_chunks().into_iter().map(|chunk| encode(&chunk.keys()));
-        iter::once(Ok(encode(&manifest)))
-            .chain(accounts)
-            .chain(references.chain(keys).chain(holds.into_chunks()).map(Ok))
+        iter::once(Ok(encode(&manifest))).chain(accounts).chain(
+            references
+                .chain(keys)
+                .chain(holds.into_chunks())
+                .chain(registers.into_chunks())
+                .map(Ok),
+        )
     }
 }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::control::BlockSettings;
 use keyturn_chain::{
-    Amount, Format, Genesis, Header, Height, StateSummary, Tree, decode, merkle, read_marked,
+    Amount, Format, Genesis, Header, Height, RegistersSummary, StateSummary, Tree, decode, merkle,
     write_marked,
 };
 use keyturn_crypto::Hash;
@@ -17,6 +17,7 @@ use crate::accounts::{KeyWidths, Record, STRETCH_ACCOUNTS, Subtree, allocation_r
 use crate::clock::Clock;
 use crate::holds::SlotChunks;
 use crate::references::{MAX_RUN, RunDigest, Span};
+use crate::registers::RegisterChunks;
 use crate::{Log, State, assets};
 use keyturn_governance::KeyChunk;
 
@@ -41,6 +42,7 @@ pub(super) struct Point {
     pub log: Option<Log>,
     /// They are empty if there is no log.
     pub books: Books,
+    pub registers: Option<RegisterChunks>,
     pub height: Height,
 }
 
@@ -56,7 +58,12 @@ impl Point {
             supplies: state.supplies.clone(),
             holds: state.holds.slots.outline(),
         });
-        Self { log: state.log.clone(), books: books.unwrap_or_default(), height: state.height() }
+        Self {
+            log: state.log.clone(),
+            books: books.unwrap_or_default(),
+            registers: state.registers.outline_chunks(),
+            height: state.height(),
+        }
     }
 }
 
@@ -67,15 +74,16 @@ impl BorshSerialize for Point {
             StateSummary::LOG_MARK,
             self.log.as_ref().map(|log| (log, &self.books)),
         )?;
+        write_marked(writer, RegistersSummary::MARK, self.registers.as_ref())?;
         self.height.serialize(writer)
     }
 }
 
 impl BorshDeserialize for Point {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (marked, height) = read_marked(reader, StateSummary::LOG_MARK)?;
+        let (marked, registers, height) = StateSummary::read_marks(reader)?;
         let (log, books) = Option::unzip(marked);
-        Ok(Self { log, books: books.unwrap_or_default(), height })
+        Ok(Self { log, books: books.unwrap_or_default(), registers, height })
     }
 }
 
@@ -106,16 +114,21 @@ impl Manifest {
         self.point.log.as_ref()
     }
 
-    /// How many chunks there are: of accounts, of references, of used keys and of holds, in this order.
+    /// How many chunks there are: of accounts, of references, of used keys, of holds and of registers, in this order.
     pub fn chunks(&self) -> u32 {
         (self.subtrees.len()
             + self.run_chunks().len()
             + self.key_chunks().len()
-            + self.point.books.holds.count()) as u32
+            + self.point.books.holds.count()
+            + self.register_chunks()) as u32
     }
 
     pub(super) fn account_chunks(&self) -> impl Iterator<Item = Subtree> {
         self.key_widths.chunks(self.accounts)
+    }
+
+    pub(super) fn register_chunks(&self) -> usize {
+        self.point.registers.as_ref().map_or(0, RegisterChunks::count)
     }
 
     pub(super) fn key_chunks(&self) -> Vec<KeyChunk> {
@@ -172,11 +185,13 @@ impl Manifest {
         let stretches = chunks.chunk_by(|a, b| stretch(a) == stretch(b));
         let root = merkle::root(stretches.map(|of| merkle::root(subtrees.by_ref().take(of.len()))));
         let holds = self.point.books.holds.tree()?;
+        let registers =
+            self.point.registers.as_ref().map_or(Some(None), |it| it.summary().map(Some))?;
         Some(StateSummary {
             log: self.log().map(Log::summary),
-            books: self
-                .log()
-                .map(|_| assets::books(&self.governance, &self.point.books.supplies, holds)),
+            books: self.log().map(|_| {
+                assets::books(&self.governance, &self.point.books.supplies, holds, registers)
+            }),
             height: self.height(),
             accounts: Tree { size: self.accounts, root },
             key_widths: self.key_widths.digest(),

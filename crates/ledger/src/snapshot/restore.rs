@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use keyturn_chain::merkle::Levels;
-use keyturn_chain::{Genesis, Header, LogKey, decode};
+use keyturn_chain::{Genesis, Header, LogKey, Row, decode};
 use keyturn_crypto::Hash;
 use keyturn_governance::{KeyChunk, UsedKeys};
 
@@ -32,6 +32,7 @@ pub struct Restore {
     references: Vec<(Range<usize>, Option<Vec<Run>>)>,
     keys: Vec<(KeyChunk, Option<UsedKeys>)>,
     holds: Vec<Option<Vec<Arc<Page>>>>,
+    registers: Vec<Option<Vec<Row>>>,
     checks_accounts: bool,
     key_store: Option<Arc<KeyStore>>,
     keys_fit_memory: bool,
@@ -52,6 +53,7 @@ impl Restore {
         Ok(Self {
             genesis: genesis.clone(),
             holds: vec![None; manifest.point.books.holds.count()],
+            registers: vec![None; manifest.register_chunks()],
             manifest,
             tree,
             accounts,
@@ -87,6 +89,7 @@ impl Restore {
         let lacks =
             accounts.chain(references).chain(self.keys.iter().map(|(_, keys)| keys.is_none()));
         let lacks = lacks.chain(self.holds.iter().map(Option::is_none));
+        let lacks = lacks.chain(self.registers.iter().map(Option::is_none));
         (0..).zip(lacks).filter_map(|(index, is_missing)| is_missing.then_some(index))
     }
 
@@ -148,6 +151,7 @@ impl Restore {
         let first_references = self.accounts.len();
         let first_keys = first_references + self.references.len();
         let first_holds = first_keys + self.keys.len();
+        let first_registers = first_holds + self.holds.len();
         let is_right = match index as usize {
             at if at < first_references => self.add_accounts(
                 at,
@@ -155,7 +159,10 @@ impl Restore {
             ),
             at if at < first_keys => self.add_references(at - first_references, decode(chunk)?),
             at if at < first_holds => self.add_keys(at - first_keys, chunk)?,
-            at if at < first_holds + self.holds.len() => self.add_holds(at - first_holds, chunk),
+            at if at < first_registers => self.add_holds(at - first_holds, chunk),
+            at if at < first_registers + self.registers.len() => {
+                self.add_rows(at - first_registers, chunk)
+            }
             _ => return Err(SnapshotError::NoSuchChunk(index)),
         };
         if is_right { Ok(()) } else { Err(SnapshotError::Chunk(index)) }
@@ -186,10 +193,19 @@ impl Restore {
             return Err(SnapshotError::Missing(index));
         }
         let Self {
-            genesis, manifest, mut tree, accounts, references, keys, holds, key_store, ..
+            genesis,
+            manifest,
+            mut tree,
+            accounts,
+            references,
+            keys,
+            holds,
+            registers: rows,
+            key_store,
+            ..
         } = self;
         let Manifest {
-            point: Point { log, books, height },
+            point: Point { log, books, registers, height },
             key_widths,
             released,
             clock,
@@ -211,10 +227,11 @@ impl Restore {
         let runs = references.into_iter().filter_map(|(_, runs)| runs).flatten().collect();
         let references = References::new(released, runs);
         let holds = Holds::new(holds.into_iter().flatten().flatten().collect());
+        let registers = registers.map(|it| it.assemble(rows.into_iter().flatten().flatten()));
         Ok(State::assemble(
             &genesis,
             height,
-            (accounts, holds),
+            (accounts, holds, registers.unwrap_or_default()),
             (references, log),
             governance,
             clock,
@@ -256,6 +273,12 @@ impl Restore {
     fn add_holds(&mut self, at: usize, chunk: &[u8]) -> bool {
         let kept @ None = &mut self.holds[at] else { return true };
         *kept = self.manifest.point.books.holds.check(at, chunk);
+        kept.is_some()
+    }
+
+    fn add_rows(&mut self, at: usize, chunk: &[u8]) -> bool {
+        let kept @ None = &mut self.registers[at] else { return true };
+        *kept = self.manifest.point.registers.as_ref().and_then(|it| it.check(at, chunk));
         kept.is_some()
     }
 

@@ -23,7 +23,7 @@ impl State {
         Self::assemble(
             genesis,
             height,
-            (self.accounts, self.holds),
+            (self.accounts, self.holds, self.registers),
             (self.references, None),
             governance,
             clock,
@@ -33,7 +33,14 @@ impl State {
     /// This transplanted state, as if the blocks before it had made the log whose tree is `frontier`.
     pub fn with_log(self, genesis: &Genesis, frontier: Frontier) -> Self {
         let (height, log) = (self.height(), Some(Log { since: Height(1), frontier }));
-        let Self { accounts, holds, references, governance, clock, .. } = self;
-        Self::assemble(genesis, height, (accounts, holds), (references, log), governance, clock)
+        let Self { accounts, holds, registers, references, governance, clock, .. } = self;
+        Self::assemble(
+            genesis,
+            height,
+            (accounts, holds, registers),
+            (references, log),
+            governance,
+            clock,
+        )
     }
 }

@@ -144,9 +144,9 @@ impl Observer {
                         self.met.insert("settled terms".to_owned());
                     }
                 }
-                _ => self
-                    .open
-                    .extend(Hold::of(order, bank.state.height()).map(|it| (order.reference, it))),
+                _ => self.open.extend(
+                    Hold::of(order, bank.state.height(), WINDOW).map(|it| (order.reference, it)),
+                ),
             }
         }
     }

@@ -97,7 +97,9 @@ fn a_hold_can_be_accepted_in_its_last_block_and_otherwise_expires_there_with_a_k
         bank.commit(&holds),
         [Held, Held, Held, Rejected(BadDuration), Rejected(BadDuration)]
     );
-    let expiry = Hold::of(&holds[1].order, bank.state.height()).unwrap().expiry(WINDOW);
+    let expiry = Hold::of(&holds[1].order, bank.state.height(), WINDOW)
+        .unwrap()
+        .expiry(bank.state.height() + 2, WINDOW);
     assert_eq!(bank.commit(&[]), []);
 
     let before = bank.state.clone();
@@ -156,7 +158,7 @@ fn an_end_fits_only_its_own_hold_and_gives_both_parties_that_holds_details() {
             Details { memo: Memo::new(b"rent").unwrap(), ..created(bank.state.time_ms()) };
         let order = Order { sender: dated_id(5), details, ..bank.order(5, 1, hold(1, 10, 2)) };
         assert_eq!(bank.commit(&[bank.sign(order.clone(), &signer(5))]), [Held]);
-        Hold::of(&order, bank.state.height()).unwrap().pledge
+        Hold::of(&order, bank.state.height(), WINDOW).unwrap().pledge
     };
     let first = make(&mut bank);
     bank.idle(WINDOW + 2);

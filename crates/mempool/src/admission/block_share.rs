@@ -37,7 +37,7 @@ impl BlockShare {
     pub fn adapt(&mut self, block: &Body, census: Census, held: Places, answered: Places) -> bool {
         let Census { capacity, lanes, .. } = census;
         let openings = block.ordered().iter().filter(|(it, _)| is_opening(it)).count();
-        let lasting = block.ordered().iter().filter(|(it, _)| it.order.details.created.is_none());
+        let lasting = block.ordered().iter().filter(|(it, _)| it.order.is_lasting(0));
         // A long bulk is dropped whole, so room that is too small for one counts as used.
         let with_slack = |payments| payments + Order::MAX_MEMBERS - 1;
         // While the log is idle, a node takes a burst that needs several blocks' room in it.

@@ -115,7 +115,7 @@ impl Repeats {
         let error = error.code.because(format!("{held}, but {error}"));
         let (mut by_sender, mut refused) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for (member, _) in holders.into_iter().chain(answers) {
-            match admission.waiting.order_of(member).filter(|it| it.details.created.is_none()) {
+            match admission.waiting.order_of(member).filter(|it| it.is_lasting(0)) {
                 Some(order) => {
                     by_sender.entry(order.sender).or_default().push((member, order.reference))
                 }

@@ -290,6 +290,13 @@ fn explain(refusal: &Refusal) -> ApiError {
         Refusal::NeedsVersion3 => ErrorCode::NeedsVersion3,
         Refusal::NeedsVersion4 => ErrorCode::NeedsVersion4,
         Refusal::NeedsVersion5 => ErrorCode::NeedsVersion5,
+        Refusal::NeedsVersion7 => ErrorCode::NeedsVersion7,
+        Refusal::StaleMessageKey => ErrorCode::StaleMessageKey,
+        Refusal::NoRoomForHold => ErrorCode::NoRoomForHold,
+        Refusal::MessageLength => ErrorCode::TooLarge,
+        Refusal::BadEnd | Refusal::ReferenceOfEnds | Refusal::UnsealedMessage => {
+            ErrorCode::Malformed
+        }
         Refusal::AfterRetired => ErrorCode::AfterRetired,
         Refusal::NotDated => ErrorCode::NotDated,
         Refusal::TooOld { .. } => ErrorCode::TooOld,
@@ -301,7 +308,7 @@ fn explain(refusal: &Refusal) -> ApiError {
         Refusal::RepeatsItself | Refusal::MemoOnAnEnd | Refusal::DatedBeforeLasting => {
             ErrorCode::Malformed
         }
-        Refusal::Frozen => ErrorCode::Frozen,
+        Refusal::Frozen | Refusal::Locked => ErrorCode::Frozen,
         Refusal::NotGranted => ErrorCode::NotGranted,
         Refusal::OutlivesHold { .. } => ErrorCode::Stale,
         Refusal::UnknownSender => ErrorCode::UnknownSender,

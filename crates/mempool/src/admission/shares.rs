@@ -65,7 +65,7 @@ impl Places {
         let transfers = body.transfers.len();
         Self {
             transfers,
-            bytes: transfers * PAYMENT_BYTES + body.signature_bytes(),
+            bytes: transfers * PAYMENT_BYTES + body.signature_bytes() + body.enclosures.bytes(),
             ..Self::default()
         }
     }

@@ -130,7 +130,7 @@ impl Waiting {
         let (mut transfers, mut open) = (transfers.into_iter().peekable(), 0);
         while let Some((_, next)) = transfers.peek().filter(|_| refusal.is_none()) {
             let (count, openings) = (next.order.member_count(), is_opening(next).into());
-            let lasting = next.order.names().filter(|(_, created)| created.is_none()).count();
+            let lasting = next.order.lasting_count();
             let places = Places { transfers: count, bytes: size(next), openings, lasting };
             let is_too_long = count > Order::MAX_MEMBERS;
             if !is_too_long && !self.window.take(client, places) {
@@ -232,7 +232,7 @@ impl Waiting {
     fn is_logged(&self, order: &Order) -> bool {
         let is_new =
             |since| order.since().has(Rule::LastingReferences) || self.first_valid(order) >= since;
-        order.details.created.is_none() && self.logs_since.is_some_and(is_new)
+        order.is_lasting(0) && self.logs_since.is_some_and(is_new)
     }
 
     /// Whether the payment may have had an outcome that the ledger no longer knows.

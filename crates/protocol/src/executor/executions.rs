@@ -201,8 +201,9 @@ impl Executions {
 
     fn run(&mut self, state: &State, round: Round, clock_ms: u64, all: &[Arc<Batch>]) -> Execution {
         let named = names(all);
-        match self.find(round, named).and_then(|at| self.executions.remove(at)) {
-            Some(kept) => state.retime(kept, clock_ms),
+        let kept = self.find(round, named).and_then(|at| self.executions.remove(at));
+        match kept.and_then(|kept| state.retime(kept, clock_ms)) {
+            Some(retimed) => retimed,
             None => state.execute(round, clock_ms, named, &self.pre_verifier.verdicts(all)),
         }
     }

@@ -246,7 +246,8 @@ impl Bodies {
     pub fn stage(&self, height: Height, body: Arc<Body>) -> io::Result<()> {
         let mut staging = self.staging.lock();
         let is_small =
-            body.transfers.len() * PAYMENT_BYTES + body.signature_bytes() < MIN_STAGED_BYTES;
+            body.transfers.len() * PAYMENT_BYTES + body.signature_bytes() + body.enclosures.bytes()
+                < MIN_STAGED_BYTES;
         if is_small
             || self.holds(height)
             || staging.as_ref().is_some_and(|it| is_of(it, height, &body))

@@ -23,11 +23,13 @@ pub(super) const FENCE_KEY: u64 = u64::MAX;
 /// is a bare preamble, whose format version is that of the directory. With no such file, that is 1.
 pub(super) const FENCE_NUMBER: u64 = 999_999_999_999;
 
-/// The versions of a directory that holds something which release 0.2, or 0.4.0, does not know.
+/// The versions of a directory that holds something which release 0.2, 0.4.0 or 0.4.1 does not know.
 const AFTER_0_2: u16 = 2;
 const AFTER_0_4: u16 = 3;
+const AFTER_0_4_1: u16 = 4;
 const NEWEST_PROTOCOL_OF_0_2: ProtocolVersion = ProtocolVersion::V3;
 const NEWEST_PROTOCOL_OF_0_4: ProtocolVersion = ProtocolVersion::V5;
+const NEWEST_PROTOCOL_OF_0_4_1: ProtocolVersion = ProtocolVersion::V6;
 
 #[derive(Debug)]
 pub(super) struct Fence {
@@ -50,6 +52,7 @@ impl Fence {
     /// Raises it above the releases that cannot read the blocks and votes of `committee`.
     pub fn raise_for(&self, committee: &Committee) -> io::Result<()> {
         match committee.version {
+            version if version > NEWEST_PROTOCOL_OF_0_4_1 => self.raise(AFTER_0_4_1).map(drop),
             version if version > NEWEST_PROTOCOL_OF_0_4 => self.raise(AFTER_0_4).map(drop),
             version if version > NEWEST_PROTOCOL_OF_0_2 => self.raise(AFTER_0_2).map(drop),
             _ => Ok(()),
@@ -60,7 +63,7 @@ impl Fence {
     fn raise(&self, least: u16) -> io::Result<bool> {
         let found = durable::if_present(fs_err::read(&self.path))?.unwrap_or_default();
         let bytes = |version| self.preamble.of_version(version).to_bytes();
-        match (AFTER_0_2..=AFTER_0_4).find(|&version| found == bytes(version)) {
+        match (AFTER_0_2..=AFTER_0_4_1).find(|&version| found == bytes(version)) {
             Some(version) if version >= least => return Ok(false),
             Some(_) => {}
             None => {

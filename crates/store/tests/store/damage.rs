@@ -243,14 +243,16 @@ fn the_fence_outlasts_damage_and_never_falls_and_an_unknown_one_is_refused() {
     let error = ChainStore::open(data.path(), &other).unwrap_err().to_string();
     assert!(error.contains("is of another network"), "{error}");
 
-    raise_version(&fence);
-    let of_version_3 = fs::read(&fence).unwrap();
-    chain.open(data.path()).shut_out_release_0_2().unwrap();
-    assert_eq!(fs::read(&fence).unwrap(), of_version_3);
+    for _ in 3..=4 {
+        raise_version(&fence);
+        let higher = fs::read(&fence).unwrap();
+        chain.open(data.path()).shut_out_release_0_2().unwrap();
+        assert_eq!(fs::read(&fence).unwrap(), higher);
+    }
 
     raise_version(&fence);
     let error = ChainStore::open(data.path(), &chain.genesis).unwrap_err().to_string();
-    assert!(error.starts_with(&format!("{}: format version 4", fence.display())), "{error}");
+    assert!(error.starts_with(&format!("{}: format version 5", fence.display())), "{error}");
 }
 
 #[test]

@@ -175,6 +175,7 @@ fn write_line(to: &mut dyn Write, entry: &Entry, time: u64) -> io::Result<()> {
         Outcome::Held => writeln!(to, "  held"),
         Outcome::Declined => writeln!(to, "  declined"),
         Outcome::Expired => writeln!(to, "  expired"),
+        Outcome::Delivered => writeln!(to, "  delivered"),
         Outcome::Rejected(reason) => writeln!(to, "  rejected: {reason}"),
     }
 }

@@ -29,7 +29,7 @@ pub async fn to_this_build(localnet: &Localnet, others: &[usize]) -> Result<()> 
         tokio::task::spawn_blocking(restart).await??;
         localnet.wait_until_voting(&[index]).await?;
     }
-    let newest = ProtocolVersion::newest();
+    let newest = ProtocolVersion::usual();
     if localnet.genesis()?.version < newest {
         progress(format_args!("The operators agree to move to protocol version {newest}"));
         localnet.enact(Change::Version(newest), Terms::default()).await?;

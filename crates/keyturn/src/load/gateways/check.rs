@@ -96,6 +96,7 @@ mod tests {
             (TransferId::default(), AccountId::default(), Amount(5), Height(7));
         let (reference, details) = (Reference([1; 16]), Details::NONE);
         let entry = Entry {
+            annex: None,
             height,
             transfer: id,
             reference,

@@ -10,8 +10,7 @@ use keyturn_api::{
     HoldersGroup, Holding, Standings, StandingsQuery, StateQuery, Supply, paths,
 };
 use keyturn_chain::control::{AccountStatus, Statuses};
-use keyturn_chain::{AccountId, AccountProof, Amount, Header, TransferId, decode, encode};
-use keyturn_crypto::Owner;
+use keyturn_chain::{Account, AccountId, AccountProof, Amount, Header, TransferId, decode, encode};
 
 use super::transfers::require_at_most;
 use crate::http::App;
@@ -34,8 +33,7 @@ pub async fn account(
     app.require_current(query.stale).await?;
     let (proof, header) = prove(&reader, &id)?;
     let suite = proof.account.keys.suite().expect("every account has keys");
-    let frozen =
-        reader.ledger(|at| is_frozen(at.state.governance().statuses(), &proof.account.keys))?;
+    let frozen = reader.ledger(|at| is_frozen(at.state.governance().statuses(), &proof.account))?;
     let standing = proof.account.standing;
     let terms = reader.ledger(|at| at.state.governance().asset_terms(standing.asset()).copied())?;
     Ok(Json(AccountRecord {
@@ -45,6 +43,7 @@ pub async fn account(
         time: header.as_ref().map_or(app.handle.genesis.time_ms, |header| header.time_ms),
         suite,
         frozen,
+        locked: standing.is_locked(),
         kind: proof.account.standing.kind(),
         floor: proof.account.standing.floor().map(|floor| floor.at(proof.state.height.next())),
         asset: terms.map(|terms| terms.code),
@@ -80,7 +79,7 @@ pub async fn standings(
             standings.takes.push(open.map(|it| it.standing.asset()));
             match account {
                 None => standings.unknown.push(id),
-                Some(account) if is_frozen(statuses, &account.keys) => standings.frozen.push(id),
+                Some(account) if is_frozen(statuses, &account) => standings.frozen.push(id),
                 Some(_) => {}
             }
         }
@@ -88,8 +87,8 @@ pub async fn standings(
     Ok(Json(standings))
 }
 
-fn is_frozen(statuses: Statuses<'_>, keys: &Owner) -> bool {
-    statuses.of(keys.suites()) == AccountStatus::Frozen
+fn is_frozen(statuses: Statuses<'_>, account: &Account) -> bool {
+    statuses.of(account.keys.suites()) == AccountStatus::Frozen || account.standing.is_locked()
 }
 
 /// The account at the tip, and the tip's header unless that is genesis.

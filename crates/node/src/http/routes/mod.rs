@@ -9,6 +9,7 @@ mod governance;
 mod handovers;
 mod log;
 mod node;
+mod register;
 mod rendered;
 mod sent;
 mod statement;
@@ -65,6 +66,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(accounts::supply))
         .routes(routes!(accounts::hold))
         .routes(routes!(accounts::holds))
+        .routes(routes!(register::register))
         .routes(routes!(statement::statement))
         .routes(routes!(follow::follow))
         .routes(routes!(sent::sent))

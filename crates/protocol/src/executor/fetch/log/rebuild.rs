@@ -14,8 +14,8 @@ const SLICE_WORK: u64 = 10_000;
 pub(super) struct Rebuild {
     pub indexes: Range<u64>,
     entries: Vec<LogEntry>,
-    /// The first height and position that may have the next entry.
-    next: (Height, u32),
+    /// The lowest [rank](LogEntry::rank) that the next entry may have.
+    next: (Height, u32, bool),
 }
 
 pub(super) enum Step {
@@ -29,10 +29,8 @@ impl Rebuild {
     pub fn new(log: &dyn ReferenceLog, state: &State, indexes: Range<u64>) -> Option<Self> {
         let next = match indexes.start {
             _ if indexes.is_empty() => return None,
-            0 => (state.log()?.since, 0),
-            start => {
-                log.entries(start - 1..start).ok()?.pop().map(|it| (it.height, it.position + 1))?
-            }
+            0 => (state.log()?.since, 0, false),
+            start => rank_after(log.entries(start - 1..start).ok()?.last()?),
         };
         Some(Self { indexes, entries: Vec::new(), next })
     }
@@ -46,26 +44,31 @@ impl Rebuild {
             }
             let index = self.indexes.start + self.entries.len() as u64;
             if let Some(held) = rest_of_page(&*log, index) {
-                self.next = held.last().map_or(self.next, |it| (it.height, it.position + 1));
+                self.next = held.last().map_or(self.next, rank_after);
                 self.entries.extend(held);
                 continue;
             }
-            let (height, position) = self.next;
+            let (height, ..) = self.next;
             let body = chain.storage.body(height).ok().flatten();
             let Some(body) = body.filter(|_| height <= state.height()) else {
                 let Some(snapshot) = snapshot_with_log_of(chain, index, height) else {
                     return Step::Failed;
                 };
-                self.next = (snapshot.next(), 0);
+                self.next = (snapshot.next(), 0, false);
                 continue;
             };
             let logged = state.logged_by(height, &body).into_iter();
-            self.entries.extend(logged.filter(|entry| entry.position >= position));
-            (self.next, work) = ((height.next(), 0), work + snapshots::work(&body));
+            self.entries.extend(logged.filter(|entry| entry.rank() >= self.next));
+            (self.next, work) = ((height.next(), 0, false), work + snapshots::work(&body));
         }
         self.entries.truncate(count);
         Step::Done(self.entries)
     }
+}
+
+fn rank_after(entry: &LogEntry) -> (Height, u32, bool) {
+    let (height, position, is_of_end) = entry.rank();
+    (height, position + u32::from(is_of_end), !is_of_end)
 }
 
 /// The entries from `index` to the end of its page, if the log has them intact. Their bodies may be pruned.
