@@ -79,7 +79,8 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [one-search-before-signing](one-search-before-signing.md) | A reference is signed only after a search of all the account's orders |
 | [payment-files](payment-files.md) | `pay` accepts only what it understands, and no reference that reads as a value |
 | [iso-20022](iso-20022.md) | A transaction that cannot be paid is cancelled, so that its rejection stays true |
-| [claims-of-transactions](claims-of-transactions.md) | An order that moves nothing locks the other spelling of a `TxId`. On version 5, another carries its mark |
+| [claims-of-transactions](claims-of-transactions.md) | An order that moves nothing locks the other spelling of a `TxId` |
+| [One name for a payment](one-name-for-a-payment.md) | Other spellings are refused, and found through the account's index. A salted commitment tells a resend from another transaction |
 | [terms](terms.md) | All references of terms come from one name, so each step is safe to repeat |
 | [reporting-payments](reporting-payments.md) | A report says only what is proved |
 | [read-barrier](read-barrier.md) | A quorum confirms each read of the present |

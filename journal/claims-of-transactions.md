@@ -1,5 +1,7 @@
 # Claims of transactions
 
+This describes release 0.4.1. [One name for a payment](one-name-for-a-payment.md) has since replaced the marks and the reads of the log, and only the lock remains.
+
 A pacs.008 transaction with no UETR is named by its debtor agent and its `TxId`. Three bugs came from that.
 
 - The reference spells a BIC in eleven letters. A bank that retried in JSON with the eight of its own message [paid twice](bugs/resend-with-a-long-bic-paid-again.md).

@@ -189,6 +189,7 @@ def main() -> None:
         try:
             keyturn(f"localnet up --dir net --validators {args.validators}")
             keyturn("account new bank --suite lattice")
+            keyturn("member key --from bank --no-publish")
             keyturn("account open bank --from test:0 --amount 900000000")
             jobs: dict[str, Callable[[], None]] = {
                 "orders": partial(after_orders, args.orders),

@@ -35,7 +35,7 @@ A tester of payments had a gateway of 0.4.0 pay `"INV-1"` while a new one ran. T
 By reading, a teller keeps the account's state from its start, and takes no later order to be in quotes. On version 5 an older program can still make one.
 Asking every node before each bulk would close it, at the cost that [is described above](#gateways-and-tellers). The find came too late to try that.
 
-**Expected to fail:** `known_limit_a_gateway_meets_what_is_paid_in_quotes_while_it_runs`.
+[The index has since closed this](../one-name-for-a-payment.md). **Test.** `a_gateway_meets_what_is_paid_in_quotes_while_it_runs`.
 
 ## Not tried
 

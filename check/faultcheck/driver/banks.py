@@ -78,6 +78,7 @@ async def _open(net: Network, tap: Tap, number: int) -> Bank:
     """The second bank's account is dated, if the network starts at a version that has those."""
     wallet, is_dated = _wallet(net, AGENTS[number]), number == 1 and tap.genesis.version >= 5
     made = await keyturn("account", "new", wallet, "--suite", "hybrid", *["--dated"] * is_dated)
+    await keyturn("member", "key", "--from", wallet, "--no-publish")
     await keyturn("account", "open", wallet, "--from", "test:988", "--amount", FUNDS, *net.options)
     copies = range(COPIES * number, COPIES * (number + 1))
     ports = {copy: net.hosts.spare(FIRST_SPARE + copy).rpartition(":")[2] for copy in copies}

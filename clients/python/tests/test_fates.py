@@ -439,7 +439,7 @@ def test_the_claim_of_a_transaction_keeps_its_reference_from_a_dated_payment(
     order = claim.order(account.id, account.height + WINDOW)
     signed = order.sign(dated.signer_for(account.keys), client.genesis.hash)
     httpx.post(f"{network.urls[0]}/v1/transfers", json={"transfers": [encode(signed).hex()]})
-    (claimed,) = client.look_up(account.id, "AAAADEFF/TX-1")
+    (claimed,) = client.look_up(account.id, claim.reference)
     assert claimed.reason is Reason.ZERO_AMOUNT
     assert not client.pay(dated, shop, 0, "ZERO", created=datetime.now(UTC)).settled
     wait_for(client, client.account(account.id).height + WINDOW + 2)

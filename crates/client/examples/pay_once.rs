@@ -18,7 +18,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let action = Action::Pay { receiver: receiver.parse()?, amount: amount.parse()? };
     let payment = Payment::new(reference.reference(), action);
     let next = wallet.next_payment(&light).await?;
-    match next.send(payment, &light.former(&reference), None).await? {
+    match next.send_as(payment, &reference).await? {
         Paid::Now(record) => println!("{:?} in block {}", record.outcome, record.height),
         Paid::Before(record) => {
             println!("{:?} earlier, in block {}", record.outcome, record.height)

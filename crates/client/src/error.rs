@@ -108,11 +108,21 @@ pub enum Error {
     NoStatement,
     #[error("the transfer {} has had its outcome, but no node has its block", .0.id)]
     NoReceipt(Record),
+    /// Its text is in quotes, or is another spelling of a transaction's name.
     #[error(
-        "the reference is in quotes, and the same text without them would be another payment. Leave \
-         them out. Only to finish an attempt that may be under way, give the reference as {0}"
+        "the reference has had no outcome, and makes no new payment as it is spelt, since a retry \
+         could pay again. Give it as {right}. Only to finish an attempt that may be under way, or \
+         for a payment that means no such name, give it as {given}"
     )]
-    Quoted(Reference),
+    Misspelt { given: Reference, right: String },
+    #[error(
+        "a pacs.008 transaction has taken this reference, and may be under way. Send the same again. \
+         If this answer stays, send that message again"
+    )]
+    Claimed,
+    /// A transaction's own reference is free, so it has no final status.
+    #[error("the order {} has another spelling of this transaction's name, and may be it", .first.id)]
+    Respelt { reference: Reference, first: Record },
     #[error("the nodes were too busy to take it, and it is no longer sent")]
     Withdrawn,
     #[error("too many payments are waiting, so this one was not taken; send it again")]
@@ -277,7 +287,9 @@ impl Error {
             Self::TooOld | Self::Unfit(_) | Self::NoStatement | Self::Busy | Self::Unsigned(_) => 4,
             Self::NoReceipt(_)
             | Self::Late
-            | Self::Quoted(_)
+            | Self::Misspelt { .. }
+            | Self::Claimed
+            | Self::Respelt { .. }
             | Self::Redated { .. }
             | Self::Unindexed { .. } => 4,
             Self::BadAnswer { .. } | Self::Distrust(_) => 5,
@@ -301,10 +313,11 @@ impl Error {
             Self::Voided => "voided",
             Self::TooOld => "too_old",
             Self::NoStatement | Self::NoReceipt(_) | Self::Unindexed { .. } => "pruned",
-            Self::Quoted(_) => "bad_input",
+            Self::Misspelt { .. } => "bad_input",
+            Self::Claimed => "undecided",
             Self::Unreachable { .. } | Self::LoneDenial { .. } => "unreachable",
             Self::Unauthorized { .. } => "unauthorized",
-            Self::Repeats => "conflict",
+            Self::Repeats | Self::Respelt { .. } => "conflict",
             Self::Withdrawn | Self::Busy => "busy",
             Self::Late => "undecided",
             Self::Unsigned(_) => "unsigned",

@@ -214,6 +214,9 @@ impl<'a> Inquiry<'a> {
                 let Some(sought) = self.sought(place).filter(|it| it.dating.takes(created)) else {
                     continue;
                 };
+                if sought.reference != sent.reference && sent.is_claim(self.sender.id()) {
+                    continue;
+                }
                 self.found.push(sent);
                 self.used.insert(place);
                 // An order under a former spelling must not hide one under the reference itself.

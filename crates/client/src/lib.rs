@@ -37,15 +37,15 @@ mod wallet;
 pub use error::{Error, Result};
 pub use fate::{Absence, Dating, Fate};
 pub use http::{Frames, Node};
+pub use keyturn_names::ReferenceText;
 pub use light::{
     Commits, Cursor, Following, HoldState, Incoming, Light, Notice, Options, Standing, Statement,
     Survey,
 };
 pub use lookup::Lookup;
 pub use past::{Attempt, EarlierOrders, History, Point, ProvedState, Search, Signed, UsedNames};
-pub use pay::{Attempts, Counts, Drawn, NextPayment, Paid, Payment, Payments, Teller};
+pub use pay::{Attempts, Counts, Drawn, NextPayment, Paid, Payment, Payments, Teller, Transaction};
 pub use payer::Payer;
 pub use record::Record;
-pub use reference::ReferenceText;
 pub use submit::{Answer, Client, Pending, Stages, Statistics};
 pub use wallet::{AccountFile, RESTART, Wallet, require_unreplaced};

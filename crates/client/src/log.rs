@@ -26,6 +26,16 @@ const REQUESTS_AT_ONCE: usize = 4;
 const AFTER_ONE_ANSWER: Duration = Duration::from_secs(5);
 const AFTER_TWO_ANSWERS: Duration = Duration::from_secs(1);
 const AFTER_BUSY: Duration = Duration::from_millis(100);
+/// How long they get after the first, if not all are awaited.
+const BRIEFLY: Duration = Duration::from_millis(500);
+
+/// Whose answers a look-up in the log waits for, while it lacks an entry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Awaited {
+    All,
+    /// Those of half the nodes, and at least two. It is for reads that many payments wait for.
+    Half,
+}
 
 /// An account as a block of protocol version 5 left it.
 #[derive(Debug, Clone)]
@@ -135,13 +145,23 @@ impl Light {
         &self,
         sender: AccountId,
         references: &[Reference],
+        on_entry: impl FnMut(LogProof),
+    ) -> Result<()> {
+        self.log_entries_from(Awaited::All, sender, references, on_entry).await
+    }
+
+    pub(crate) async fn log_entries_from(
+        &self,
+        whom: Awaited,
+        sender: AccountId,
+        references: &[Reference],
         mut on_entry: impl FnMut(LogProof),
     ) -> Result<()> {
         let is_up = |node: &usize| self.pool().health(*node).reach != Reach::Down;
         let up = Mutex::new((0..self.pool().nodes.len()).filter(is_up).collect());
         let read = async |first: usize| {
             let some = &references[first..references.len().min(first + MAX_REFERENCES)];
-            let proofs = self.persist(|| self.entries_from_all(sender, some, &up)).await;
+            let proofs = self.persist(|| self.entries_from_all(whom, sender, some, &up)).await;
             proofs.map(|proofs| (proofs, first + some.len()))
         };
         let firsts = (0..references.len()).step_by(MAX_REFERENCES);
@@ -157,6 +177,7 @@ impl Light {
     /// and takes out of that set any that it has waited for in vain.
     async fn entries_from_all(
         &self,
+        whom: Awaited,
         sender: AccountId,
         references: &[Reference],
         up: &Mutex<HashSet<usize>>,
@@ -170,7 +191,14 @@ impl Light {
             FuturesUnordered::from_iter((0..nodes.len()).map(|it| ask(it, Duration::ZERO)));
         let (mut awaited, mut deadline) = (up.lock().clone(), None::<Instant>);
         let (mut found, mut failures) = (HashMap::new(), BTreeMap::new());
-        while found.len() < references.len() && (deadline.is_none() || !awaited.is_empty()) {
+        let (mut lacking, patience) = match whom {
+            Awaited::All => (nodes.len(), AFTER_ONE_ANSWER),
+            Awaited::Half => (nodes.len().div_ceil(2).max(2), BRIEFLY),
+        };
+        while found.len() < references.len()
+            && lacking > 0
+            && (deadline.is_none() || !awaited.is_empty())
+        {
             let next = match deadline {
                 Some(deadline) => timeout_at(deadline, asked.next()).await.ok().flatten(),
                 None => asked.next().await,
@@ -189,7 +217,7 @@ impl Light {
                     found.extend(proofs.map(|proof| (proof.entry.key.reference, proof)));
                     let now = Instant::now();
                     let sooner = deadline.map(|it| it.min(now + AFTER_TWO_ANSWERS));
-                    deadline = sooner.or(Some(now + AFTER_ONE_ANSWER));
+                    (deadline, lacking) = (sooner.or(Some(now + patience)), lacking - 1);
                     failures.remove(&node);
                 }
                 Err(error) if error.is_final() => return Err(error),

@@ -3,7 +3,7 @@
 use keyturn_chain::{AccountId, Height, LogReceipt, Receipt, Reference};
 
 use crate::fate::{Inquiry, Proof, Sought};
-use crate::past::{Extent, Search, Wanted};
+use crate::past::{Extent, Search, Wanted, is_received};
 use crate::pay::ONLY_DATED;
 use crate::record::{Record, Sent};
 use crate::{Dating, Error, Light, ReferenceText, Result};
@@ -47,7 +47,7 @@ impl Light {
     }
 
     /// As [`Self::lookup`], with only the former spellings that [`Teller::pay_as`](crate::Teller::pay_as)
-    /// heeds: those from before protocol version 5, and the one in quotes.
+    /// heeds: those from before protocol version 5, the one in quotes, and those of a transaction's name.
     pub async fn lookup_as(
         &self,
         sender: AccountId,
@@ -65,8 +65,19 @@ impl Light {
         dating: Dating,
         search: &Search,
     ) -> Result<Lookup> {
-        let logged = Vec::from_iter([text.reference()].into_iter().chain(self.quoted(text)));
-        Ok(self.outcomes_under(sender, [&self.spellings(text), &logged], dating, search).await?.0)
+        let others = self.quoted(text).into_iter().chain(text.other_spellings());
+        let logged = Vec::from_iter([text.reference()].into_iter().chain(others));
+        Ok(self.outcomes_named(sender, text, Some(&logged), dating, search).await?.0)
+    }
+
+    /// As [`Self::outcomes`], for all spellings of `text`.
+    pub async fn outcomes_as(
+        &self,
+        sender: AccountId,
+        text: &ReferenceText,
+        search: &Search,
+    ) -> Result<(Lookup, Option<Vec<Record>>)> {
+        self.outcomes_named(sender, text, None, Dating::Any, search).await
     }
 
     /// As [`Self::outcomes`], for only the orders of `dating`. Former spellings count only before protocol
@@ -82,23 +93,57 @@ impl Light {
         self.outcomes_under(sender, [references, own], dating, search).await
     }
 
-    /// Fails if `text` is in quotes, unless its payment has had an outcome. Refusing that one too would
-    /// have its caller drop the quotes, and pay again.
-    pub async fn require_unquoted(
+    /// Whether an entry of `account` from the height `since` on, which is none of its own orders, has
+    /// `reference`. It says no for the entries that nodes have pruned.
+    pub async fn has_received(
+        &self,
+        account: AccountId,
+        reference: Reference,
+        since: Height,
+    ) -> Result<bool> {
+        let (mut from, to) = (since, self.height());
+        let mut known = None;
+        if let Some((mark, has)) = self.received_up_to(account, reference).await {
+            if has {
+                return Ok(true);
+            }
+            (from, known) = (mark.through.next(), Some(mark.hash));
+        }
+        while from <= to {
+            let page = match self.statement_page_after(known, account, from, to).await {
+                Err(error) if error.is_pruned() => break,
+                page => page?,
+            };
+            if page.entries.iter().any(|it| it.reference == reference && is_received(it)) {
+                return Ok(true);
+            }
+            (from, known) = (page.through.next(), Some(page.closing_hash));
+        }
+        Ok(false)
+    }
+
+    /// A claim under `text` is rejected whatever becomes of its transaction, so that is looked up instead.
+    async fn outcomes_named(
         &self,
         sender: AccountId,
-        (text, created): (&ReferenceText, Option<u64>),
+        text: &ReferenceText,
+        logged: Option<&[Reference]>,
+        dating: Dating,
         search: &Search,
-    ) -> Result<()> {
-        if !text.is_quoted() {
-            return Ok(());
-        }
-        let spellings = self.spellings(text);
-        match Box::pin(self.look_up(sender, &spellings, Dating::of(created), search)).await {
-            Ok((Lookup::Absent { .. }, _)) => Err(Error::Quoted(text.reference())),
-            Ok(_) | Err(Error::NoReceipt(_)) => Ok(()),
-            Err(error) => Err(error),
-        }
+    ) -> Result<(Lookup, Option<Vec<Record>>)> {
+        let all = self.spellings(text);
+        let found =
+            self.outcomes_under(sender, [&all, logged.unwrap_or(&all)], dating, search).await;
+        let record = match &found {
+            Ok((Lookup::Found(receipt), _)) => Record::of(receipt),
+            Ok((Lookup::Logged(receipt), _)) => Record::logged(&receipt.proof.entry),
+            Err(Error::NoReceipt(record)) => *record,
+            _ => return found,
+        };
+        let is_claim = Sent { reference: text.reference(), record }.is_claim(sender);
+        let Some(name) = text.transaction().filter(|_| is_claim) else { return found };
+        let own = &[name.reference()];
+        Box::pin(self.outcomes_under(sender, [own, own], dating, search)).await
     }
 
     /// Under protocol version 5, only the `logged` ones of the references count.
@@ -129,7 +174,10 @@ impl Light {
             let sought = vec![Sought { place: 0, reference, dating }];
             let inquiry =
                 Inquiry::new(self, &state, &logged, sought).starting(search.since, unused);
-            let later = inquiry.run(Proof::AtAnyCost).await?;
+            let mut later = inquiry.run(Proof::AtAnyCost).await?;
+            if !later.found.iter().all(|it| it.is_claim(sender)) {
+                later.found.retain(|it| !it.is_claim(sender));
+            }
             let has_own = later.found.iter().any(|sent| sent.reference == reference);
             found
                 .extend(later.found.into_iter().filter(|it| !has_own || it.reference == reference));

@@ -1,7 +1,10 @@
 //! A committed transfer, as a search finds it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Entry, Height, LogEntry, Outcome, Receipt, Reference, SentOrder, TransferId};
+use keyturn_chain::{
+    AccountId, Entry, Height, LogEntry, Outcome, Reason, Receipt, Reference, SentOrder, TransferId,
+};
+use keyturn_names::Claim;
 
 /// A committed transfer, proved by its receipt, the statement or its sender's sent record.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -42,6 +45,12 @@ impl Sent {
 
     pub fn logged(entry: &LogEntry) -> Self {
         Self { reference: entry.key.reference, record: Record::logged(entry) }
+    }
+
+    /// Whether this order of `sender` only keeps others from a spelling of a transaction's name.
+    pub fn is_claim(&self, sender: AccountId) -> bool {
+        self.record.outcome == Outcome::Rejected(Reason::ZeroAmount)
+            && Claim::lock(self.reference).is(sender, self.record.id)
     }
 
     pub fn link(self) -> SentOrder {

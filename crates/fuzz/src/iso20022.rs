@@ -4,7 +4,7 @@
 use std::collections::HashSet;
 
 use keyturn_chain::{Action, Outcome, Reason};
-use keyturn_crypto::ProtocolVersion;
+use keyturn_crypto::{MemberSecret, ProtocolVersion};
 use keyturn_iso20022::{Currency, Directory, Ending, Message, Proved, Scheme};
 
 pub fn check(input: &[u8]) {
@@ -27,7 +27,8 @@ pub fn check(input: &[u8]) {
         currency,
         directory: &directory,
         now,
-        version: ProtocolVersion::usual(),
+        account: Default::default(),
+        secret: &MemberSecret::from_seed(&[1; 32]),
         first_version: ProtocolVersion::V5,
     }
     .plan(&message);
@@ -37,7 +38,8 @@ pub fn check(input: &[u8]) {
     assert!(paid.all(|it| seen.insert(it.reference)), "a reference is paid twice");
     let outcome = Outcome::Rejected(Reason::Cancelled);
     let proved = Proved { id: Default::default(), height: Default::default(), outcome };
-    let statuses = Vec::from_iter(plan.iter().filter_map(|it| it.status(Ending::Own(proved))));
+    let statuses =
+        Vec::from_iter(plan.iter().filter_map(|it| it.status(Ending::Own(proved), false)));
     assert_eq!(message.report(&statuses, 0, 0).matches("<TxSts>").count(), statuses.len());
 }
 

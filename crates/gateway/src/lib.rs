@@ -10,6 +10,7 @@ mod present;
 mod readiness;
 mod refusal;
 mod routes;
+mod secret;
 mod times;
 mod tls;
 mod token;
@@ -35,6 +36,7 @@ use self::open_holds::OpenHolds;
 use self::present::Present;
 use self::readiness::Readiness;
 use self::refusal::{Answer, Refusal};
+pub use self::secret::Secret;
 use self::times::Times;
 pub use self::tls::read_tls;
 pub use self::token::Token;
@@ -66,9 +68,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(50);
 const STOP_PATIENCE: Duration = READ_TIMEOUT;
 /// Time for answers to reach their sockets.
 const STOP_PAUSE: Duration = Duration::from_millis(250);
-/// How often a dated account's statement is read.
-const NAMES_PERIOD: Duration = Duration::from_secs(2);
-/// How long its last reading may delay a stop.
+/// How long the last reading of a dated account's statement may delay a stop.
 const NAMES_PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Gateway {
@@ -129,6 +129,12 @@ impl Gateway {
         });
         let (account, address) = (app.teller().account(), listener.local_addr()?);
         tracing::info!(%account, %address, tls = tls.is_some(), "serving");
+        let messaging = &app.gateway.messaging;
+        if messaging.require_directory().is_ok()
+            && let Err(refusal) = messaging.secret.get().await
+        {
+            tracing::warn!(cause = refusal.body.error.message, "it takes no ISO 20022 message");
+        }
         tokio::select! {
             failed = server::run(listener, tls, routes::router(app.clone()), connections) => failed,
             never = app.readiness.watch(app.light()) => match never {},
@@ -181,13 +187,7 @@ impl App {
             (false, Err(error)) => tracing::warn!(%error, "cannot index the account's references"),
             (true, Err(_)) => {}
         };
-        let Some(names) = &self.gateway.names else {
-            return self.light().index_references(self.teller().account(), on_step).await;
-        };
-        loop {
-            on_step(names.catch_up().await);
-            sleep(NAMES_PERIOD).await;
-        }
+        self.light().index_references(self.teller().account(), on_step).await
     }
 
     async fn finish_after(&self, stop: impl Future) {

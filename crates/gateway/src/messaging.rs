@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use keyturn_chain::{AccountId, AssetId, AssetTerms, Height};
@@ -10,11 +10,16 @@ use keyturn_client::Light;
 use keyturn_iso20022::{Currency, Directory};
 use keyturn_payments::csv::table::{self, Columns};
 use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until};
 
-use crate::in_time;
 use crate::refusal::{Answer, Refusal};
+use crate::{Secret, in_time};
+
+/// The least time between two reads of the asset's terms, since a proxy limits the rate of requests.
+const TERMS_PERIOD: Duration = Duration::from_millis(25);
 
 pub struct Messaging {
+    pub(crate) secret: Secret,
     asset: AssetId,
     /// What the last read of the asset's terms gave, and when it began.
     terms: Mutex<(Answer<Option<AssetTerms>>, Instant)>,
@@ -27,6 +32,7 @@ impl Messaging {
     /// `asset` is the account's, and `directory` a CSV file.
     pub fn new(
         (asset, terms): (AssetId, Option<AssetTerms>),
+        secret: Secret,
         given: Option<&str>,
         directory: Option<&Path>,
     ) -> Result<Self> {
@@ -34,6 +40,7 @@ impl Messaging {
             currency(terms, given)?;
         }
         Ok(Self {
+            secret,
             asset,
             terms: Mutex::new((Ok(terms), Instant::now())),
             given: given.map(str::to_owned),
@@ -45,12 +52,6 @@ impl Messaging {
         self.currency_of(self.terms(light).await?)
     }
 
-    /// Whether ISO 4217 lists `code`, or the account's asset has it.
-    pub(crate) async fn is_currency(&self, light: &Light, code: &str) -> Answer<bool> {
-        Ok(Currency::new(code, None).is_ok()
-            || self.terms(light).await?.is_some_and(|it| it.code.as_str() == code))
-    }
-
     /// An asset's code and decimals never change, but the first asset can get them at any block. Until
     /// it has, each call takes a read that began after it. Calls that wait together share one.
     async fn terms(&self, light: &Light) -> Answer<Option<AssetTerms>> {
@@ -58,9 +59,10 @@ impl Messaging {
         let terms = in_time(async {
             let mut known = self.terms.lock().await;
             if !matches!(known.0, Ok(Some(_))) && known.1 <= asked {
+                sleep_until(known.1 + TERMS_PERIOD).await;
                 let began = Instant::now();
                 let read = async {
-                    light.tip().await?;
+                    light.quick_tip().await?;
                     Ok(light.asset_terms(self.asset).await?)
                 };
                 *known = (read.await, began);

@@ -64,8 +64,8 @@ impl Metrics {
                 }
             }
             Some(Paid::Before(_)) => "earlier",
-            Some(Paid::Conflict(_) | Paid::Refused(Reused { .. })) => "conflict",
-            Some(Paid::Refused(TooOld | Unfit(_) | Late)) => "refused",
+            Some(Paid::Conflict(_) | Paid::Refused(Reused { .. } | Respelt { .. })) => "conflict",
+            Some(Paid::Refused(TooOld | Unfit(_) | Late | Misspelt { .. })) => "refused",
             Some(Paid::Refused(Busy | Withdrawn)) => "busy",
             Some(Paid::Refused(_)) | None => "unknown",
         };

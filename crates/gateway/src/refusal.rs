@@ -67,7 +67,7 @@ impl From<Error> for Refusal {
     fn from(error: Error) -> Self {
         match error {
             Error::Unfit(_)
-            | Error::Quoted(_)
+            | Error::Misspelt { .. }
             | Error::OtherCursor
             | Error::SinceAboveTip { .. } => Self::malformed(error),
             Error::TooOld => Self::new(410, "too_old", error),

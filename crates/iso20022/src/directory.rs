@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use itertools::Itertools;
 use keyturn_chain::AccountId;
+use keyturn_names::{has_shape_of_bic as is_bic, normal_agent as normal};
 
 use crate::report::{Code, Fault};
 use crate::scan::Fields;
@@ -151,6 +152,20 @@ impl Directory {
         systems.into_iter().flat_map(HashMap::values).copied().collect()
     }
 
+    pub(crate) fn has_agent(&self, account: &AccountId) -> bool {
+        self.agents.contains_key(account)
+    }
+
+    /// Whether `id` is an agent of `account`, or a branch of one that has no row of its own.
+    pub(crate) fn may_be_of(&self, account: &AccountId, id: &str) -> bool {
+        let is_branch =
+            |it: &Listed| matches!(it, Listed::Bic(bic) if is_bic(id) && bic[..8] == id[..8]);
+        match self.accounts.get(id) {
+            Some(systems) => systems.values().contains(account),
+            None => self.agents.get(account).into_iter().flatten().any(is_branch),
+        }
+    }
+
     pub(crate) fn only_agent(&self, account: &AccountId) -> Option<&Listed> {
         self.agents.get(account)?.iter().exactly_one().ok()
     }
@@ -204,20 +219,4 @@ impl Agent {
             false => self.member.as_ref().is_some_and(|it| it != id),
         }
     }
-}
-
-/// Where a BIC has its country.
-const COUNTRY: std::ops::Range<usize> = 4..6;
-
-/// A BIC of eight letters names the head office. It never stands for other branches, since banks
-/// that share a service centre differ only there.
-pub(crate) fn normal(id: &str) -> String {
-    let id = id.to_ascii_uppercase();
-    if id.len() == 8 && is_bic(&id) { id + "XXX" } else { id }
-}
-
-pub(crate) fn is_bic(id: &str) -> bool {
-    matches!(id.len(), 8 | 11)
-        && id.bytes().all(|it| it.is_ascii_alphanumeric())
-        && id[COUNTRY].bytes().all(|it| it.is_ascii_uppercase())
 }

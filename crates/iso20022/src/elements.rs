@@ -16,7 +16,7 @@ pub(crate) enum Text {
     Essential,
     /// Only a transaction with no outcome yet needs this to be readable.
     Condition,
-    /// It helps to tell two payments apart. Spaces and signs do not count, nor do the
+    /// Release 0.4.1 told two payments apart by it. Spaces and signs do not count, nor do the
     /// letters that a message in Latin-1 loses.
     Customer,
 }
@@ -98,6 +98,13 @@ const HARMLESS: [&[&str]; 9] = [
     &["InstrForCdtrAgt", "InstrForNxtAgt", "MndtRltdInf", "PmtSgntr"],
     &["Purp", "RgltryRptg", "RltdRmtInf", "RmtInf", "SplmtryData"],
 ];
+
+/// Whether the text at `path` may be an id of the bank that sends the message.
+pub(crate) fn may_name_sender(path: &str) -> bool {
+    let roles = ["InstgAgt", "DbtrAgt", "IntrmyAgt1", "IntrmyAgt2", "IntrmyAgt3"];
+    roles.contains(&split(path).0)
+        && ["/BICFI", "/BIC", "/MmbId"].iter().any(|id| path.ends_with(id))
+}
 
 /// Whether an element outside the body shows that the document is more than a pacs.008 in an envelope.
 /// `definition` is the ISO 20022 message in whose namespace it is.

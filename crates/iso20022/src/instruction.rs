@@ -3,24 +3,29 @@
 use keyturn_chain::{
     AccountId, Action, Amount, Details, Height, Order, Outcome, Reason, Reference, TransferId,
 };
+use keyturn_crypto::Hash;
+use keyturn_names::{Claim, ReferenceText};
 
-use crate::Claim;
 use crate::directory::Agent;
 use crate::due::Deadline;
 use crate::report::{Code, Fault, Status};
-use crate::summary::{Mark, Summary};
+use crate::summary::Summary;
 
 /// The order that pays a transaction, or that cancels it. It is lasting in any account, since a resend
 /// need keep no time.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Instruction {
+    /// Its name in the right spelling, and the reference of that.
+    pub text: ReferenceText,
     pub reference: Reference,
-    /// The references of other spellings of its name. An order under one may be this transaction.
-    pub aliases: Vec<Reference>,
-    /// What must have an outcome before its own order is sent, in order.
-    pub claims: Vec<Claim>,
-    /// The claim that has the mark of a payment up to protocol version 5, if it can meet one.
-    pub marking: Option<Claim>,
+    /// What must have taken the spelling of its own message before its order is sent.
+    pub claim: Option<Claim>,
+    /// The references of further spellings. An order under one may be this transaction.
+    pub spellings: Vec<Reference>,
+    /// A salted hash of all that it says, but for what a resend may change.
+    pub commitment: Hash,
+    /// The claim in which release 0.4.1 may have put its mark, on protocol version 5.
+    pub(crate) marking: Option<Claim>,
     pub action: Action,
     pub details: Details,
     /// Why it is cancelled.
@@ -34,9 +39,7 @@ pub struct Instruction {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct Intent {
     pub summary: Option<Summary>,
-    /// Up to protocol version 5 its own memo lacks this, but it can meet a payment of a later version.
-    pub mark: Mark,
-    pub has_uetr: bool,
+    pub old_mark: String,
     pub agent: Agent,
     pub amount: Option<Amount>,
     pub receiver: Option<AccountId>,
@@ -76,33 +79,24 @@ impl Instruction {
     /// Makes it a cancellation, since its deadline has come. One with no deadline stays as it is.
     pub fn expire(&mut self) {
         if let Some(deadline) = self.deadline.take() {
-            self.cancel(deadline.fault);
+            (self.action, self.details) = (Action::Cancel, Details::NONE);
+            self.fault.get_or_insert(deadline.fault);
         }
     }
 
-    fn cancel(&mut self, fault: Fault) {
-        (self.action, self.details, self.deadline) = (Action::Cancel, Details::NONE, None);
-        self.fault.get_or_insert(fault);
-    }
-
-    /// Makes it a cancellation, since its payment would have another transaction's mark.
-    pub fn give_way(&mut self) {
-        self.cancel(Code::Duplicate.because("another transaction has its TxId"));
-    }
-
-    /// Its [`marking`](Self::marking), unless the outcome `first` of its reference needs no such check.
+    /// The claim that would show the payment `first`, which may have no mark, to be this transaction.
     pub fn marking_for(&self, sender: AccountId, first: Proved) -> Option<&Claim> {
-        let has_mark = || self.payment(sender, first.id, Some(&self.intent.mark)).is_some();
-        self.marking.as_ref().filter(|_| first.may_pay() && !has_mark())
+        let is_marked = || self.marks().any(|mark| self.payment(sender, first.id, mark).is_some());
+        self.marking.as_ref().filter(|_| first.may_pay() && !is_marked())
     }
 
     /// `None` if its reference has a payment that may or may not be this one, or an open hold that may
-    /// yet pay it.
-    pub fn status(&self, ending: Ending) -> Option<Status> {
+    /// yet pay it. It `is_marked` if [its marking](Self::marking_for) came before that payment.
+    pub fn status(&self, ending: Ending, is_marked: bool) -> Option<Status> {
         let (proved, cause) = match ending {
             Ending::Other(first, order) if first.may_pay() => {
                 let cause = "another payment has its UETR or TxId";
-                return match self.intent.is_met_by(&order.expect("it may pay"))? {
+                return match self.intent.is_met_by(&order.expect("it may pay"), is_marked)? {
                     true => (first.outcome == Outcome::Settled).then_some(Status::Settled(first)),
                     false => Some(Status::Rejected(Code::Duplicate.because(cause), Some(first))),
                 };
@@ -128,58 +122,60 @@ impl Instruction {
         let order = Order { details: self.details.clone(), ..bare };
         if order.id() == first.id {
             return Some(Ending::Own(first));
-        } else if !first.may_pay() {
-            return Some(Ending::Other(first, None));
         }
-        // It may have been paid before it became too late, or before memos had marks.
-        let marks = [None, Some(&self.intent.mark)];
-        let paid = marks.into_iter().find_map(|mark| self.payment(sender, first.id, mark))?;
-        Some(Ending::Other(first, Some(paid.into())))
+        // It may have been sent before it became too late, or by an earlier release.
+        let sent = self.marks().chain([None]).find_map(|mark| self.payment(sender, first.id, mark));
+        match (sent, first.may_pay()) {
+            (sent, true) => Some(Ending::Other(first, Some(sent?.into()))),
+            (Some(_), false) => Some(Ending::Own(first)),
+            (None, false) => Some(Ending::Other(first, None)),
+        }
+    }
+
+    /// Its own mark, and the one that release 0.4.1 gave it.
+    fn marks(&self) -> impl Iterator<Item = Option<&str>> {
+        let own = self.intent.summary.as_ref().and_then(|it| it.mark.as_deref());
+        [own, Some(&self.intent.old_mark)].into_iter()
     }
 
     /// The order `id`, if that is its payment with `mark` in the memo.
-    fn payment(&self, sender: AccountId, id: TransferId, mark: Option<&Mark>) -> Option<Order> {
+    fn payment(&self, sender: AccountId, id: TransferId, mark: Option<&str>) -> Option<Order> {
         let Intent { summary, receiver, amount, .. } = &self.intent;
         let action = Action::Pay { receiver: (*receiver)?, amount: (*amount)? };
-        let memo = Summary { mark: mark.cloned(), ..summary.clone()? }.memo();
+        let memo = Summary { mark: mark.map(str::to_owned), ..summary.clone()? }.memo();
         let bare = Order::new(sender, self.reference, id.last_valid(), action);
         Some(Order { details: Details { created: None, memo }, ..bare }).filter(|it| it.id() == id)
     }
 }
 
 impl Intent {
-    /// Another gateway may have another directory. So no answer that rests on the directory is ever
-    /// "no", since that could follow a "yes".
-    fn is_met_by(&self, order: &Order) -> Option<bool> {
+    /// Only another amount makes it "no". Any other difference may be a mended field of a paid
+    /// transaction, whose customer must not be refunded.
+    fn is_met_by(&self, order: &Order, is_marked: bool) -> Option<bool> {
         let (Action::Pay { receiver, amount } | Action::Hold { receiver, amount, .. }, Some(own)) =
             (&order.action, &self.summary)
         else {
             return Some(false);
         };
-        let has_receiver = self.receiver == Some(*receiver);
-        let has_amount = self.amount == Some(*amount);
+        if order.details.memo == own.memo() {
+            return Some(true);
+        }
         match Summary::read(&order.details.memo) {
             Some(paid) if (&paid.currency, paid.sum) == (&own.currency, own.sum) => {
-                let is_met = if self.agent.ids().any(|id| id == paid.agent) {
-                    let is_for_another = self.receiver.is_some() && !has_receiver;
-                    (!is_for_another || !self.namesakes.contains(receiver)).then_some(true)
-                } else if self.agent.is_other_than(&paid.agent) {
-                    (!has_receiver).then_some(false)
-                } else {
-                    has_receiver.then_some(true)
-                };
-                match paid.mark.filter(|it| *it != self.mark) {
-                    None => is_met,
-                    // A bank may use a TxId again.
-                    Some(Mark::Id(_)) if matches!(self.mark, Mark::Id(_)) && !self.has_uetr => {
-                        Some(false)
-                    }
-                    // It is another payment, or a resend with a mended field.
-                    Some(_) => is_met.filter(|&is_met| !is_met),
-                }
+                let has_old_mark = paid.mark.as_ref().map_or(is_marked, |it| *it == self.old_mark);
+                (has_old_mark && self.is_for(&paid.agent, receiver)).then_some(true)
             }
-            _ if has_amount => has_receiver.then_some(true),
-            _ => Some(false),
+            _ => (self.amount != Some(*amount)).then_some(false),
+        }
+    }
+
+    /// Whether a payment to `receiver`, whose memo names `agent`, is for its bank. An old mark leaves that out.
+    fn is_for(&self, agent: &str, receiver: &AccountId) -> bool {
+        let has_receiver = self.receiver == Some(*receiver);
+        if self.agent.ids().any(|id| id == agent) {
+            has_receiver || self.receiver.is_none() || !self.namesakes.contains(receiver)
+        } else {
+            has_receiver && !self.agent.is_other_than(agent)
         }
     }
 }

@@ -2,12 +2,12 @@
 //!
 //! 1. [`Message::parse`] reads a pacs.008.
 //! 2. [`Scheme::plan`] gives each of its transactions an [`Instruction`], which pays or cancels it.
-//! 3. The caller sends those, after any [`Claim`]s, and [`Instruction::status`] judges what the chain has proved.
+//! 3. The caller sends those, after any [claims](keyturn_names::Claim), and [`Instruction::status`] judges what the chain has proved.
 //! 4. [`Message::report`] writes the pacs.002.
 //!
 //! A [`Statement`] writes a camt.053.
 
-mod claim;
+mod content;
 mod directory;
 mod due;
 mod elements;
@@ -21,16 +21,14 @@ mod statement;
 mod summary;
 mod xml;
 
-pub use claim::Claim;
 pub use directory::Directory;
 pub use instruction::{Ending, Instruction, Proved};
 pub use message::Message;
 pub use money::Currency;
-pub use plan::{Scheme, names_head_office, reference_of_text};
+pub use plan::Scheme;
 pub use report::{Fault, Status};
 pub use scan::{MAX_BYTES, MAX_DEPTH, MAX_TRANSACTIONS};
 pub use statement::{Page, Statement};
-pub use summary::currency_in_memo;
 
 /// Why a message cannot be read or written.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

@@ -1,10 +1,15 @@
 //! A pacs.008, and the checks that need nothing but the message.
 
+use keyturn_chain::AccountId;
+
 use crate::money::Decimal;
 use crate::plan::paid_agent;
 use crate::report::{Code, Fault};
 use crate::scan::{Fields, Scanned, scan};
 use crate::{Directory, Error, Result};
+
+const FOREIGN: &str =
+    "neither InstgAgt nor DbtrAgt is an agent that the directory gives this gateway's account";
 
 /// A customer credit transfer, bare or in an envelope.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -19,11 +24,16 @@ impl Message {
         }
     }
 
-    /// Gives it an [objection](Self::objection) if `directory` leaves open which bank a transaction is for.
-    pub fn checked_against(mut self, directory: &Directory) -> Self {
+    /// Gives it an [objection](Self::objection) if `directory` leaves open which bank a transaction is
+    /// for, or shows that one is not from the account `sender`.
+    pub fn checked_against(mut self, directory: &Directory, sender: &AccountId) -> Self {
         let Scanned { header, transactions, objection, .. } = &mut self.0;
+        let names_sender =
+            |fields: &Fields| fields.senders.iter().any(|id| directory.may_be_of(sender, id));
+        let is_sent = !directory.has_agent(sender) || names_sender(header);
         let doubt = |(fields, number): (&Fields, usize)| {
-            let cause = directory.doubt(&paid_agent(header, fields))?;
+            let foreign = (!is_sent && !names_sender(fields)).then(|| FOREIGN.to_owned());
+            let cause = foreign.or_else(|| directory.doubt(&paid_agent(header, fields)))?;
             Some(Error::new(format_args!("transaction {number}: {cause}")))
         };
         *objection = objection.take().or_else(|| transactions.iter().zip(1..).find_map(doubt));
@@ -45,7 +55,8 @@ impl Message {
             } else if !header.has_instructed_agent && transactions.iter().any(skips_an_agent) {
                 Some(Error::new("with IntrmyAgt1, 2 or 3, name the bank to be paid in InstdAgt"))
             } else {
-                None
+                let at = transactions.iter().position(|it| !it.has_debtor || !it.has_creditor)?;
+                Some(Error::new(format_args!("transaction {}: it needs a Dbtr and a Cdtr", at + 1)))
             }
         })
     }

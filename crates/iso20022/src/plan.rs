@@ -7,27 +7,32 @@
 
 use itertools::Itertools;
 use jiff::ZonedDateTime;
-use keyturn_chain::{Action, Amount, Details, Reference};
-use keyturn_crypto::{Hash, ProtocolVersion};
+use keyturn_chain::{AccountId, Action, Amount, Details, Reference};
+use keyturn_crypto::{MemberSecret, ProtocolVersion};
+use keyturn_names::{Claim, KEPT_FOR_TERMS, ReferenceText, TransactionName, is_of_terms};
 use uuid::Uuid;
 
-use crate::directory::{Agent, is_bic, normal};
+use crate::directory::Agent;
 use crate::instruction::Intent;
 use crate::money::Decimal;
 use crate::report::{Code, Fault};
 use crate::scan::Fields;
-use crate::summary::{Mark, Summary};
-use crate::{Claim, Currency, Directory, Error, Instruction, Message, due};
+use crate::summary::{Summary, mark_of, old_mark_of};
+use crate::{Currency, Directory, Error, Instruction, Message, due};
+
+/// What a commitment calls the message that it covers.
+const KIND: &str = "pacs.008";
 
 /// How one account takes messages.
 #[derive(Debug, Clone)]
 pub struct Scheme<'a> {
+    pub account: AccountId,
+    pub secret: &'a MemberSecret,
     pub currency: &'a Currency,
     pub directory: &'a Directory,
     /// Settlement dates are in its zone.
     pub now: ZonedDateTime,
-    pub version: ProtocolVersion,
-    /// That of the network's genesis.
+    /// The protocol version of the network's genesis.
     pub first_version: ProtocolVersion,
 }
 
@@ -35,19 +40,17 @@ impl Scheme<'_> {
     /// Each transaction's instruction. It fails if no order can name one of them.
     pub fn plan(&self, message: &Message) -> Result<Vec<Instruction>, Error> {
         let (header, transactions) = (&message.0.header, &message.0.transactions);
-        let name = |(fields, number): (&Fields, usize)| {
-            reference(fields).map_err(|cause| Error::new(format!("transaction {number}: {cause}")))
+        let name = |(fields, number)| {
+            Name::of(fields).map_err(|cause| Error::new(format!("transaction {number}: {cause}")))
         };
-        let names: Vec<_> = transactions.iter().zip(1..).map(name).try_collect()?;
-        let (uses, totals) = (names.iter().copied().counts(), message.check_totals());
-        // A gateway of release 0.4.0 may reject the resend of a payment whose memo it would not have
-        // written. It cannot follow a later version.
-        let may_mark = self.version > ProtocolVersion::V5;
+        let names: Vec<_> = transactions.iter().zip(1usize..).map(name).try_collect()?;
+        let (uses, totals) = (names.iter().map(|it| it.reference).counts(), message.check_totals());
         let has_past = self.first_version <= ProtocolVersion::V5;
-        let instruction = |(fields, reference): (&Fields, Reference)| {
-            let agent = paid_agent(header, fields);
-            let (amount, mark) = (self.amount(fields), Mark::of(fields));
-            let summary = Summary::of(fields, &agent, may_mark.then(|| mark.clone()));
+        let instruction = |(fields, Name { text, reference, by_id }): (&Fields, Name)| {
+            let (agent, amount) = (paid_agent(header, fields), self.amount(fields));
+            let content = fields.content.canonical(&header.content, by_id.is_none());
+            let commitment = self.secret.salt(&self.account.0, &reference.0).commit(KIND, &content);
+            let summary = Summary::of(fields, &agent, mark_of(commitment));
             let receiver = self.directory.account(&agent);
             let due = due::require(&self.now, header, fields);
             let payment = totals.clone().and_then(|()| {
@@ -59,19 +62,17 @@ impl Scheme<'_> {
                 Ok(Action::Pay { receiver: receiver.clone()?, amount })
             });
             let memo = summary.as_ref().filter(|_| payment.is_ok()).map(Summary::memo);
-            let has_uetr = fields.get("PmtId/UETR").is_some();
-            let mut aliases = aliases(fields, reference);
-            let lock = spelling(fields).map(|(agent, id)| hashed(agent, id));
-            let lock = lock.filter(|it| aliases.contains(it)).map(Claim::lock);
-            aliases.extend(quoted(fields).filter(|_| has_past));
-            let marking = (has_past && !has_uetr)
-                .then(|| Claim::marking(hashed("pacs.008 mark", &reference.to_string()), &mark));
-            let unmarked = marking.clone().filter(|_| !may_mark && payment.is_ok());
+            let (old_mark, claimed) = (old_mark_of(fields), by_id.and_then(|it| it.claimed()));
+            let mut spellings = by_id.map(|it| it.other_spellings()).unwrap_or_default();
+            spellings.retain(|it| Some(*it) != claimed);
             Instruction {
+                text,
                 reference,
-                aliases,
-                claims: lock.into_iter().chain(unmarked).collect(),
-                marking,
+                spellings,
+                claim: claimed.map(Claim::lock),
+                commitment,
+                marking: (has_past && by_id.is_some())
+                    .then(|| Claim::marking(reference, &old_mark)),
                 fault: payment.clone().err(),
                 deadline: due.ok().flatten().filter(|_| payment.is_ok()),
                 action: payment.unwrap_or(Action::Cancel),
@@ -79,8 +80,7 @@ impl Scheme<'_> {
                 intent: Intent {
                     namesakes: self.directory.namesakes(&agent),
                     summary,
-                    mark,
-                    has_uetr,
+                    old_mark,
                     agent,
                     amount: amount.ok(),
                     receiver: receiver.ok(),
@@ -106,62 +106,35 @@ impl Scheme<'_> {
 }
 
 /// `MsgId` changes on a resend and `EndToEndId` repeats, so neither names a payment.
-fn reference(fields: &Fields) -> Result<Reference, &'static str> {
-    if let Some(uetr) = fields.get("PmtId/UETR") {
-        let uuid = Uuid::try_parse(uetr).ok().filter(|it| !it.is_nil());
-        let uuid = uuid.ok_or("its UETR is no UUID")?;
-        return Ok(Reference(uuid.into_bytes()));
+struct Name<'a> {
+    text: ReferenceText,
+    reference: Reference,
+    /// `None` if it has a UETR.
+    by_id: Option<TransactionName<'a>>,
+}
+
+impl<'a> Name<'a> {
+    fn of(fields: &'a Fields) -> Result<Self, &'static str> {
+        let (text, by_id) = match fields.get("PmtId/UETR") {
+            Some(uetr) => {
+                let is_uuid = Uuid::try_parse(uetr).is_ok_and(|it| !it.is_nil());
+                (uetr.parse().ok().filter(|_| is_uuid).ok_or("its UETR is no UUID")?, None)
+            }
+            None => {
+                let agent = ["BICFI", "BIC", "ClrSysMmbId/MmbId"]
+                    .iter()
+                    .find_map(|id| fields.get(&format!("DbtrAgt/FinInstnId/{id}")));
+                let name = agent.zip(fields.get("PmtId/TxId"));
+                let name = name.and_then(|(agent, id)| TransactionName::new(agent, id));
+                let name = name
+                    .ok_or("it needs a UETR, or a TxId and its debtor agent's BIC or member id")?;
+                (name.text(), Some(name))
+            }
+        };
+        let reference =
+            Some(text.reference()).filter(|it| !is_of_terms(*it)).ok_or(KEPT_FOR_TERMS)?;
+        Ok(Self { text, reference, by_id })
     }
-    match Agent::of(fields, "DbtrAgt").ids().next().zip(fields.provided("PmtId/TxId")) {
-        Some((agent, id)) => Ok(hashed(agent, id)),
-        None => Err("it needs a UETR, or a TxId and its debtor agent's BIC or member id"),
-    }
-}
-
-/// The references of the message's own spelling of `AGENT/TXID`, and of those in one letter case.
-fn aliases(fields: &Fields, own: Reference) -> Vec<Reference> {
-    let Some((agent, id)) = spelling(fields) else { return Vec::new() };
-    let (short, long) = (agent.to_ascii_uppercase(), normal(agent));
-    let agents = [agent, &short, &short.to_ascii_lowercase(), &long.to_ascii_lowercase()];
-    agents.iter().map(|agent| hashed(agent, id)).filter(|it| *it != own).unique().collect()
-}
-
-/// The reference of its name in quotes, which release 0.4.0 paid in JSON and from the command line.
-fn quoted(fields: &Fields) -> Option<Reference> {
-    let by_id = || spelling(fields).map(|(agent, id)| format!("{}/{id}", normal(agent)));
-    let name = fields.get("PmtId/UETR").map(str::to_owned).or_else(by_id)?;
-    Some(hashed_text(&format!("\"{}\"", name.replace('"', "\"\""))))
-}
-
-/// The debtor agent's id as the message spells it, and `TxId`, if those name the transaction. A head
-/// office's BIC is given in eight letters, since a resend may have either form.
-fn spelling(fields: &Fields) -> Option<(&str, &str)> {
-    let agent = ["BICFI", "BIC", "ClrSysMmbId/MmbId"]
-        .iter()
-        .find_map(|id| fields.get(&format!("DbtrAgt/FinInstnId/{id}")))?;
-    let agent = agent.get(..8).filter(|short| normal(short) == normal(agent)).unwrap_or(agent);
-    let id = fields.get("PmtId/TxId")?;
-    (reference(fields) == Ok(hashed(&normal(agent), id))).then_some((agent, id))
-}
-
-/// The reference of the transaction that `text` names as `AGENT/TXID`, however it spells the agent.
-pub fn reference_of_text(text: &str) -> Option<Reference> {
-    text.split_once('/').map(|(agent, id)| hashed(&normal(agent), id))
-}
-
-/// Whether [`reference_of_text`] has a head office's BIC, which no other name is likely to look like.
-pub fn names_head_office(text: &str) -> bool {
-    let agent = text.split_once('/').map(|(agent, _)| normal(agent));
-    agent.is_some_and(|it| is_bic(&it) && &it[8..] == "XXX")
-}
-
-fn hashed(agent: &str, id: &str) -> Reference {
-    hashed_text(&format!("{agent}/{id}"))
-}
-
-fn hashed_text(text: &str) -> Reference {
-    let hash = Hash::raw(text.as_bytes());
-    Reference(*hash.0.first_chunk().expect("a hash has 32 bytes"))
 }
 
 /// The instructed agent, or the creditor's if the message instructs none.

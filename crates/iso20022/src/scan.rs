@@ -1,7 +1,7 @@
 //! One pass over the XML of a pacs.008, which keeps the fields that decide a payment, and notes any
 //! element that it does not know.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use quick_xml::escape::resolve_xml_entity;
@@ -9,6 +9,7 @@ use quick_xml::events::{BytesRef, BytesStart, Event};
 use quick_xml::name::ResolveResult;
 use quick_xml::{NsReader, XmlVersion};
 
+use crate::content::{Content, Writer};
 use crate::elements::{self, Kind, Text};
 use crate::{Error, Result};
 
@@ -21,6 +22,10 @@ const MAX_PIECE_BYTES: usize = 16 << 10;
 const MAX_FIELD_CHARS: usize = 35;
 
 pub(crate) const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:";
+/// How the name of a message is built of letters and digits.
+const FORM: &str = "aaaa.000.000.00";
+/// No longer one is searched for that name, since each element would repeat the search.
+const MAX_NAMESPACE_BYTES: usize = 256;
 /// The first version names its body after itself.
 const BODIES: [&str; 2] = ["FIToFICstmrCdtTrf", "pacs.008.001.01"];
 const COPY_MARK: &str = "/AppHdr/CpyDplct";
@@ -35,6 +40,11 @@ pub(crate) struct Fields {
     /// An instructed agent may be named in a way that is not kept.
     pub has_instructed_agent: bool,
     pub has_intermediary: bool,
+    pub has_debtor: bool,
+    pub has_creditor: bool,
+    /// The ids of the agents that may have sent it.
+    pub senders: BTreeSet<String>,
+    pub content: Content,
 }
 
 impl Fields {
@@ -71,6 +81,7 @@ struct Scanner {
     field: Option<Field>,
     objection: Option<Error>,
     definition: String,
+    writer: Writer,
     /// The group header, and then the transactions.
     parts: Vec<Fields>,
 }
@@ -122,7 +133,12 @@ pub(crate) fn scan(bytes: &[u8]) -> Result<Scanned> {
     if parts.len() < 2 {
         return Err(Error::new("it is no pacs.008, since it has no FIToFICstmrCdtTrf/CdtTrfTxInf"));
     }
-    Ok(Scanned { definition, header: parts.remove(0), transactions: parts, objection })
+    let mut header = parts.remove(0);
+    // Each transaction's commitment hashes these again.
+    if header.content.keep_inherited() > MAX_PIECE_BYTES {
+        return Err(Error::new("the agents and PmtTpInf of GrpHdr may have 16 KiB"));
+    }
+    Ok(Scanned { definition, header, transactions: parts, objection })
 }
 
 impl Scanner {
@@ -242,8 +258,11 @@ impl Scanner {
         if let Some(Kind::Text(kind)) = kind {
             self.begin_field(self.path[part + 1..].to_owned(), kind);
         }
+        self.writer.open(tag.local_name().into_inner(), tag);
         let (path, fields) = (&self.path[part + 1..], self.parts.last_mut().expect("one is open"));
         fields.has_instructed_agent |= path == "InstdAgt";
+        fields.has_debtor |= path == "Dbtr";
+        fields.has_creditor |= path == "Cdtr";
         fields.has_intermediary |= matches!(path, "IntrmyAgt1" | "IntrmyAgt2" | "IntrmyAgt3");
         if kind == Some(Kind::Text(Text::Essential)) && path.ends_with("Amt") {
             for attribute in tag.attributes() {
@@ -259,6 +278,7 @@ impl Scanner {
     }
 
     fn text(&mut self, text: &str) -> Result<()> {
+        self.writer.text(text);
         match (&mut self.field, self.place) {
             (Some(field), _) if field.text.len() + text.len() > MAX_PIECE_BYTES => {
                 return Err(too_long(&field.path));
@@ -282,6 +302,13 @@ impl Scanner {
                 (Text::Condition, Err(cause)) => self.object(cause),
                 (_, kept) => kept?,
             }
+        }
+        if let Place::InPart { part, .. } = self.place
+            && let Some(path) = self.path.get(part + 1..)
+        {
+            let fields = self.parts.last_mut().expect("one is open");
+            let text = self.writer.close(path, &mut fields.content);
+            fields.senders.extend(elements::may_name_sender(path).then_some(text));
         }
         self.path.truncate(self.path.rfind('/').expect("the reader matches each end tag"));
         self.depth -= 1;
@@ -328,12 +355,28 @@ impl Scanner {
     }
 }
 
-/// The ISO 20022 message that has this namespace, such as `pacs.008.001.08`.
+/// The ISO 20022 message that has this namespace, such as `pacs.008.001.08`. A scheme's own namespace
+/// has that name among other words, as in `urn:iso:std:iso:20022:tech:xsd:sct:pacs.008.001.08`.
 fn definition<'a>(space: &ResolveResult<'a>) -> Option<&'a str> {
-    match space {
-        ResolveResult::Bound(space) => space.into_inner().strip_prefix(NAMESPACE),
-        _ => None,
-    }
+    let ResolveResult::Bound(space) = space else { return None };
+    let space = space.into_inner();
+    let fits = |(byte, form): (u8, u8)| match form {
+        b'a' => byte.is_ascii_lowercase(),
+        b'0' => byte.is_ascii_digit(),
+        _ => byte == form,
+    };
+    let is_edge = |at: Option<usize>| {
+        at.and_then(|at| space.as_bytes().get(at)).is_none_or(|it| !it.is_ascii_alphanumeric())
+    };
+    let name_before = |(dot, _): (usize, &str)| {
+        let start = dot.checked_sub("pacs".len())?;
+        let (name, end) = (space.get(start..start + FORM.len())?, start + FORM.len());
+        let is_whole = is_edge(start.checked_sub(1)) && is_edge(Some(end));
+        (is_whole && name.bytes().zip(FORM.bytes()).all(fits)).then_some(name)
+    };
+    let named = (space.len() <= MAX_NAMESPACE_BYTES)
+        .then(|| space.match_indices('.').find_map(name_before));
+    named.flatten().or_else(|| space.strip_prefix(NAMESPACE))
 }
 
 fn too_long(field: &str) -> Error {

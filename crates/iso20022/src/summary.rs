@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use keyturn_chain::{Action, Memo, Order};
+use keyturn_chain::Memo;
 use keyturn_crypto::Hash;
 
 use crate::directory::Agent;
@@ -10,56 +10,43 @@ use crate::elements::CUSTOMERS;
 use crate::money::Decimal;
 use crate::scan::Fields;
 
-const MARK_DIGITS: usize = 8;
+const OLD_DIGITS: usize = 8;
+const COMMITMENT_DIGITS: usize = 32;
 
-/// Such as `EUR 12.5 BNPAFRPPXXX #1f0c22ab`.
+/// Such as `EUR 12.5 BNPAFRPPXXX ~6f1c22ab90e4d3577c08b1a4e2f95d30`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct Summary {
     pub currency: String,
     pub sum: Decimal,
     pub agent: String,
-    pub mark: Option<Mark>,
+    /// The last word, which tells two transactions under one reference apart.
+    pub mark: Option<String>,
 }
 
-/// A short hash that shows a UETR or `TxId` which is used again. Payments keep their marks for ever, so
-/// what it covers must never change.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub(crate) enum Mark {
-    /// Of `EndToEndId`. It is written after `#`.
-    Id(String),
-    /// Of the customers' names and accounts, if `EndToEndId` tells nothing. It is written after `~`.
-    Customers(String),
+/// The start of a commitment. Release 0.4.1 takes a word after `~` for a mark that it cannot match, and
+/// gives no status. After any other sign, it would call the transaction settled or rejected.
+pub(crate) fn mark_of(commitment: Hash) -> String {
+    format!("~{:.COMMITMENT_DIGITS$}", commitment.to_string())
 }
 
-impl Mark {
-    pub fn of(fields: &Fields) -> Self {
-        let hash = |text: &str| Hash::raw(text.as_bytes()).to_string()[..MARK_DIGITS].to_owned();
-        let has_uetr = fields.get("PmtId/UETR").is_some();
-        match fields.provided("PmtId/EndToEndId") {
-            Some(id) if has_uetr || Some(id) != fields.get("PmtId/TxId") => Self::Id(hash(id)),
-            _ => {
-                let customers = CUSTOMERS.map(|path| fields.get(path).unwrap_or_default());
-                Self::Customers(hash(&customers.join("\n")))
-            }
-        }
-    }
-
-    fn read(word: &str) -> Option<Self> {
-        match word.split_at_checked(1)? {
-            ("#", hash) => Some(Self::Id(hash.to_owned())),
-            ("~", hash) => Some(Self::Customers(hash.to_owned())),
-            _ => None,
-        }
-    }
+/// The mark that release 0.4.1 gave a transaction: an unsalted hash of `EndToEndId`, or of the customers
+/// if that tells nothing. It is only compared, and never sent.
+pub(crate) fn old_mark_of(fields: &Fields) -> String {
+    let has_uetr = fields.get("PmtId/UETR").is_some();
+    let (sign, text) = match fields.provided("PmtId/EndToEndId") {
+        Some(id) if has_uetr || Some(id) != fields.get("PmtId/TxId") => ('#', id.to_owned()),
+        _ => ('~', CUSTOMERS.map(|path| fields.get(path).unwrap_or_default()).join("\n")),
+    };
+    format!("{sign}{:.OLD_DIGITS$}", Hash::raw(text.as_bytes()).to_string())
 }
 
 impl Summary {
-    pub fn of(fields: &Fields, agent: &Agent, mark: Option<Mark>) -> Option<Self> {
+    pub fn of(fields: &Fields, agent: &Agent, mark: String) -> Option<Self> {
         Some(Self {
             currency: fields.currency.clone(),
             sum: Decimal::parse(fields.get("IntrBkSttlmAmt")?)?,
             agent: agent.ids().next()?.to_owned(),
-            mark,
+            mark: Some(mark),
         })
     }
 
@@ -71,7 +58,7 @@ impl Summary {
             currency: words.next().filter(is_code)?.to_owned(),
             sum: Decimal::parse(words.next()?)?,
             agent: words.next()?.to_ascii_uppercase(),
-            mark: words.next().and_then(Mark::read),
+            mark: words.next().filter(|it| it.starts_with(['#', '~'])).map(str::to_owned),
         };
         (read.memo() == *memo).then_some(read)
     }
@@ -87,22 +74,4 @@ impl fmt::Display for Summary {
         write!(f, "{} {} {}", self.currency, self.sum, self.agent)?;
         self.mark.iter().try_for_each(|mark| write!(f, " {mark}"))
     }
-}
-
-impl fmt::Display for Mark {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Id(hash) => write!(f, "#{hash}"),
-            Self::Customers(hash) => write!(f, "~{hash}"),
-        }
-    }
-}
-
-/// The currency's code in the memo of `order`, if that has a transaction's shape and the digits of its
-/// amount.
-pub fn currency_in_memo(order: &Order) -> Option<String> {
-    let digits = |number: String| number.replace('.', "").trim_matches('0').to_owned();
-    let Action::Pay { amount, .. } = &order.action else { return None };
-    let it = Summary::read(&order.details.memo)?;
-    (digits(it.sum.to_string()) == digits(amount.0.to_string())).then_some(it.currency)
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use itertools::Itertools;
 use keyturn_chain::{Account, AccountId, Action, Height, Outcome, Reason, Reference, Role};
-use keyturn_client::Error::Redated;
+use keyturn_client::Error::{Claimed, Misspelt, Redated};
 use keyturn_client::{Attempts, Fate, HoldState, Light, Paid, Search, Standing};
 
 use crate::{Error, Notice, Notify, Payroll, Result, duplicates, judge};
@@ -216,6 +216,8 @@ impl Forecast {
                 ),
                 Fate::TooOld(_) => (Error::TooOld, correct),
                 Fate::Hidden(Redated { .. }) => (Error::Reused, correct),
+                Fate::Hidden(Misspelt { .. }) => (Error::BadInput, correct),
+                Fate::Hidden(Claimed) => (Error::Conflict, "leave those rows out"),
                 Fate::Hidden(_) => (Error::Pruned, "name a node that keeps all bodies"),
                 _ if self.duplicates.contains_key(place) => (
                     Error::Duplicate,

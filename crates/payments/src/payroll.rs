@@ -26,6 +26,8 @@ pub struct Payroll {
     pub rows: Vec<Row>,
     pub payments: Vec<Payment>,
     pub former: Vec<(Reference, u32)>,
+    /// As [`Payments::texts`].
+    texts: Vec<(ReferenceText, u32)>,
     /// Takes the place of `former` if a search has found more spellings.
     pub(crate) former_with_columns: OnceLock<Vec<(Reference, u32)>>,
     /// The account's references that the rows' columns have been compared with.
@@ -73,7 +75,8 @@ impl Row {
 
 impl Payroll {
     pub fn payments<'a>(&'a self, search: &'a Search) -> Payments<'a> {
-        Payments { list: &self.payments, former: self.all_former(), search: Some(search) }
+        let (list, former) = (&self.payments, self.all_former());
+        Payments { list, former, texts: &self.texts, search: Some(search) }
     }
 
     /// Its former references, with those that a search has found.
@@ -115,6 +118,7 @@ impl Payroll {
             }
         }
         self.former.extend(former.into_iter().map(|former| (former, place)));
+        self.texts.extend(row.reference.is_special().then(|| (row.reference.clone(), place)));
         self.push_order(row, action, details);
     }
 

@@ -6,7 +6,7 @@ from dataclasses import replace
 from .genesis import Genesis
 from .intents import Intent
 from .past import Use, Uses
-from .references import in_columns, in_quotes
+from .references import in_columns, in_quotes, other_spellings
 from .runs import Run
 
 # A text has a thousand such spellings. For more texts than this, it is cheaper to read all uses.
@@ -19,7 +19,7 @@ def former_spellings(genesis: Genesis, intent: Intent) -> list[bytes]:
     """Every other reference that an earlier release can have given the payment on this network."""
     if genesis.version >= 5:
         # No release that hashed white space can pay on such a network.
-        return in_quotes(intent.text) if intent.text else []
+        return in_quotes(intent.text) + other_spellings(intent.text) if intent.text else []
     columns = in_columns(intent.text) if intent.text and genesis.version <= _LAST_VERSION else []
     return [*intent.references[1:], *columns]
 

@@ -41,8 +41,8 @@ def draft_payments(
     draft = _empty_draft(queries, account, hours, isinstance(account.keys, Joint))
     results, left, _ = search.sort_past_pruned(account, intents)
     shown, left = search.ask_nodes(account, left)
-    quoted, left = search.refuse_quoted(account, left)
-    results, unused, unpaid = results | shown | quoted, {intent.reference for intent in left}, []
+    misspelt, left = search.refuse_misspelt(account, left)
+    results, unused, unpaid = results | shown | misspelt, {intent.reference for intent in left}, []
     for line, intent in zip(lines, intents, strict=True):
         result = results.get(intent.reference)
         if intent.reference in unused:
@@ -74,7 +74,7 @@ def draft_order(
     require(bool(lines), "an atomic bulk needs 1 to 256 members")
     encode(draft.orders[0])
     _require_unpaid(search, draft, account)
-    require(not search.refuse_quoted(account, draft.intents)[0], "a reference has had an outcome")
+    require(not search.refuse_misspelt(account, draft.intents)[0], "a reference has had an outcome")
     return _with_evidence(queries, account, draft)
 
 

@@ -12,7 +12,7 @@ from .parallel import for_each
 from .past import Use, Uses
 from .queries import Queries
 from .reader import VerifiedReceipt
-from .results import Conflict, Result, best_of
+from .results import Conflict, Result, best_of, is_claim
 from .runs import Run
 from .transfers import Order, Pay, last_valid_of
 
@@ -39,6 +39,7 @@ def results_of(
             it if it.order.does(intent.action, intent.details) else Conflict(it)
             for it in _oldest_first(receipts[use.transfer] for use in each)
             if it.order.details.created_ms == intent.details.created_ms
+            and (it.order.reference == intent.reference or not is_claim(sender, it))
         ]
         if outcomes:
             results[intent.reference] = best_of(intent.reference, outcomes)

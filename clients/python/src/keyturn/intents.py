@@ -57,11 +57,6 @@ class Intent:
     def reference(self) -> bytes:
         return self.references[0]
 
-    @property
-    def is_quoted(self) -> bool:
-        text = (self.text or "").strip()
-        return len(text) > 1 and text[0] == text[-1] == '"'
-
     def order(self, sender: bytes, last_valid: int) -> Order:
         return Order(sender, self.reference, last_valid, self.action, details=self.details)
 

@@ -1,7 +1,7 @@
 """Finds outcomes under protocol version 5 without sending anything."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 from itertools import islice
@@ -11,14 +11,15 @@ from .accounts import Entry
 from .columns import former_spellings
 from .committee import BLOCK_RANGES
 from .earlier import results_of
-from .errors import unless_refused
+from .errors import NodeError, unless_refused
 from .intents import Intent
 from .node import field, refusal
 from .parallel import for_each
 from .past import Use, Uses
 from .queries import Queries
 from .reader import Account, Reader
-from .results import Judge, Result, TooOld, best_of
+from .references import of_transaction
+from .results import Judge, Result, TooOld, best_of, is_claim
 from .times import lowest_height_at
 from .transfers import ReceiptDecoder
 
@@ -71,12 +72,41 @@ def under_former_spellings(
             if name.hex() in logged:
                 with unless_refused("not_found"):
                     ask = partial(_shown, judge, account, replace(intent, references=[name]))
-                    shown = queries.ask(ask)
-                    found[intent.reference].append(shown)
+                    if not is_claim(account.id, shown := queries.ask(ask)):
+                        found[intent.reference].append(shown)
     own = shown_by_nodes(queries, account, [it for it in intents if it.reference in found])
+    own = {name: it for name, it in own.items() if not is_claim(account.id, it)}
     for reference, each in found.items():
         results[reference] = best_of(reference, [*each, own.get(reference, each[0])])
     return results
+
+
+def claimed_among(
+    account: Account, intents: Sequence[Intent], results: Mapping[bytes, Result]
+) -> dict[bytes, Intent]:
+    """By reference, each whose result is only a claim, as it would be under that transaction's name."""
+    return {
+        it.reference: replace(it, references=[transaction])
+        for it in intents
+        if it.reference in results
+        and is_claim(account.id, results[it.reference])
+        and (transaction := of_transaction(it.text))
+    }
+
+
+def behind_claims(
+    queries: Queries, account: Account, claimed: Mapping[bytes, Intent]
+) -> dict[bytes, Result]:
+    """A claim is rejected whatever becomes of its transaction, so only the latter's outcome is an answer."""
+    shown = shown_by_nodes(queries, account, [*claimed.values()]) if claimed else {}
+    for it in claimed.values():
+        if it.reference not in shown:
+            raise NodeError(
+                "undecided",
+                f"a pacs.008 transaction has taken the reference {it.text}, and may be under way. "
+                "Try again. If this answer stays, send that message again",
+            )
+    return {reference: shown[it.reference] for reference, it in claimed.items()}
 
 
 def _said_to_be_logged(queries: Queries, account: Account, names: Sequence[bytes]) -> set[str]:

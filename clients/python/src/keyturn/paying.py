@@ -125,7 +125,7 @@ class _Run:
         """Takes the results that a search finds, and returns the payments that may be signed."""
         results, unpaid = self._search.sort(account, self._open(intents))
         self._tally.take(results)
-        results, unpaid = self._search.refuse_quoted(account, unpaid)
+        results, unpaid = self._search.refuse_misspelt(account, unpaid)
         self._tally.take(results)
         require_awake(self._wallet.old_signatures(self._genesis.hash), account, unpaid)
         return unpaid
@@ -149,7 +149,7 @@ class _Run:
         account = self._queries.account(self._wallet.account)
         results, unpaid, lack = self._search.sort_past_pruned(account, intents)
         self._tally.take(results)
-        results, unpaid = self._search.refuse_quoted(account, unpaid)
+        results, unpaid = self._search.refuse_misspelt(account, unpaid)
         self._tally.take(results)
         results, unpaid = self._search.foresee(account, unpaid, check)
         self._tally.take(results)
@@ -171,6 +171,8 @@ class _Run:
             self._tally.take(self._search.ask_nodes(account, self._open(unpaid))[0])
             if self._open(unpaid):
                 raise
+        finally:
+            self._search.follow_claims(account, unpaid, self.results)
 
     def _open(self, intents: Sequence[Intent]) -> list[Intent]:
         return [intent for intent in intents if intent.reference not in self.results]

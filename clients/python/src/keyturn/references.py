@@ -7,6 +7,7 @@ from uuid import UUID
 
 from .encoding import encode
 from .errors import Invalid
+from .transactions import TransactionName
 
 Reference = Annotated[bytes, 16]
 Name = str | bytes | UUID
@@ -53,11 +54,38 @@ def require_ordinary(name: Name) -> None:
         )
 
 
+def right_spelling(text: str) -> str | None:
+    """The text to give in its place, if it may make no new payment.
+
+    A retry could lose its quotes, and a transaction's own message would pay it again.
+    """
+    right = text = text.strip()
+    while len(right) > 1 and right[0] == right[-1] == '"':
+        right = right[1:-1].strip()
+    if (name := TransactionName.in_text(right)) and name.has_bic:
+        right = name.text
+    return None if right == text else right
+
+
+def other_spellings(text: str) -> list[bytes]:
+    """The references of the other spellings of the transaction that it names with a BIC."""
+    name = TransactionName.in_text(text)
+    spellings = name.spellings() if name and name.has_bic else []
+    return [_hashed(it) for it in spellings if it != text.strip()]
+
+
+def of_transaction(text: str | None) -> bytes | None:
+    """The reference of the transaction whose claim may have that of `text`."""
+    name = TransactionName.in_text(text or "")
+    return _hashed(name.text) if name else None
+
+
 def known_as(name: str | bytes | UUID) -> list[bytes]:
     """Every reference under which this payment may have been made, with today's first.
 
     Version 0.1 hashed a UUID that had hyphens, and any white space around a name. Earlier versions
-    of the command line kept the quotes of a file's cell if a space came before them.
+    of the command line kept the quotes of a file's cell if a space came before them, and
+    paid other spellings of a transaction's name.
     """
     reference = make_reference(name)
     spellings, is_literal = [], True
@@ -71,7 +99,8 @@ def known_as(name: str | bytes | UUID) -> list[bytes]:
     if is_literal:
         text = str(UUID(bytes=reference))
         spellings += [text, text.upper(), f"{{{text}}}", f"{{{text.upper()}}}", f"urn:uuid:{text}"]
-    return list(dict.fromkeys([reference, *map(_hashed, spellings)]))
+    others = other_spellings(name) if isinstance(name, str) else []
+    return list(dict.fromkeys([reference, *map(_hashed, spellings), *others]))
 
 
 def in_columns(name: str) -> list[bytes]:

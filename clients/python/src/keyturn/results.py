@@ -5,13 +5,14 @@ from functools import partial
 
 from .blocks import Header
 from .clearing import Hold
+from .details import Details
 from .encoding import from_hex
 from .errors import KeyturnError, NodeError, Reused, UsedUnseen, require
 from .log import LogEntry, LogProof
 from .node import encoded_field, field
 from .queries import Queries
 from .reader import Account, Reader, VerifiedReceipt
-from .transfers import Order, Reason, ReceiptDecoder, Unpaid
+from .transfers import Order, Pay, Reason, ReceiptDecoder, Unpaid
 
 
 class Conflict(KeyturnError):
@@ -46,6 +47,18 @@ def reference_used(result: Result) -> bytes | None:
     if isinstance(first, TooOld):
         return None
     return first.reference if isinstance(first, LogEntry) else first.order.reference
+
+
+def is_claim(sender: bytes, result: Result | LogEntry) -> bool:
+    """Whether its order only keeps others from a spelling of an ISO 20022 transaction's name."""
+    first = result.first if isinstance(result, Conflict) else result
+    if isinstance(first, TooOld) or first.reason is not Reason.ZERO_AMOUNT:
+        return False
+    action, details = Pay(sender, 0), Details(memo=b"pacs.008")
+    if isinstance(first, LogEntry):
+        claim = Order(sender, first.reference, 0, action, details=details)
+        return first.attempt_at(claim) is not None
+    return first.order.does(action, details)
 
 
 def best_of(reference: bytes, results: Iterable[Result]) -> Result:

@@ -16,6 +16,8 @@ from .intents import Intent, NewReference, require_fit
 from .kept import Folder, write_first
 from .log import LogEntry
 from .looking_up import (
+    behind_claims,
+    claimed_among,
     fates,
     own_entries,
     shown_by_nodes,
@@ -27,7 +29,8 @@ from .names import UsedNames
 from .past import OPENING, Mark, Use, Uses, orders_since
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
-from .results import Conflict, Result, TooOld
+from .references import of_transaction, other_spellings, right_spelling
+from .results import Conflict, Result, TooOld, is_claim
 from .runs import Run
 from .transfers import Cancel, last_valid_of
 from .wallet import Wallet
@@ -96,25 +99,40 @@ class Search:
     def ask_nodes(self, account: Account, intents: Sequence[Intent]) -> Sorted:
         """Sorts further what `sort` has left, by the outcomes that nodes prove under version 5."""
         results = shown_by_nodes(self._queries, account, intents) if account.log_since else {}
-        return results, _without(intents, results)
+        return self.follow_claims(account, intents, results), _without(intents, results)
 
     def prove(
         self, account: Account, intents: Sequence[Intent], life: range | None = None
     ) -> Sorted:
         """As `ask_nodes`, but what it leaves is proved to have had no outcome."""
         results = fates(self._queries, account, intents, life)
-        return results, _without(intents, results)
+        return self.follow_claims(account, intents, results), _without(intents, results)
 
-    def refuse_quoted(self, account: Account, intents: Sequence[Intent]) -> Sorted:
-        """Takes what `sort` has left. Quotes around a reference are a slip that a retry may lack.
+    def follow_claims(
+        self, account: Account, intents: Sequence[Intent], results: dict[bytes, Result]
+    ) -> dict[bytes, Result]:
+        """Replaces each claim among `results` by its transaction's outcome. If that fails, it is gone."""
+        claimed = claimed_among(account, intents, results)
+        for reference in claimed:
+            del results[reference]
+        results |= behind_claims(self._queries, account, claimed)
+        return results
 
-        One that has had an outcome gets that, since its caller would else drop them and pay again.
+    def refuse_misspelt(self, account: Account, intents: Sequence[Intent]) -> Sorted:
+        """Takes what `sort` has left. A text in quotes, or another spelling of a transaction's name,
+        makes no new payment.
+
+        One that has had an outcome gets that, since its caller would else mend it and pay again.
         """
-        results, unpaid = self.prove(account, [it for it in intents if it.is_quoted])
+        right = {it.reference: right_spelling(it.text) for it in intents if it.text}
+        misspelt = [it for it in intents if right.get(it.reference) is not None]
+        results, unpaid = self.prove(account, misspelt)
         for it in unpaid:
             raise Invalid(
-                f"the reference {it.text} is in quotes, and has had no outcome so far. Leave them "
-                f"out. If an attempt under it may still be on its way, give {it.reference.hex()}"
+                f"the reference {it.text} has had no outcome, and makes no new payment as it is "
+                f"spelt, since a retry could pay again. Give it as {right[it.reference]}. Only to "
+                "finish an attempt that may be under way, or for a payment that means no such "
+                f"name, give it as {it.reference.hex()}"
             )
         return results, _without(intents, results)
 
@@ -135,7 +153,21 @@ class Search:
     def every_outcome(
         self, account: Account, name: Intent, since: int
     ) -> list[VerifiedReceipt | LogEntry]:
-        """Of that reference, oldest first. Those before the height `since` may be left out."""
+        """Of that reference, oldest first. Those before the height `since` may be left out.
+
+        A transaction's claim is no outcome of a text, and stands for the transaction's own.
+        """
+        found = self._outcomes(account, name, since)
+        if (transaction := of_transaction(name.text)) is None:
+            return found
+        others = [it for it in found if not is_claim(account.id, it)]
+        if found and not others and transaction != name.reference:
+            return self._outcomes(account, Intent(Cancel(), [transaction]), since)
+        return others
+
+    def _outcomes(
+        self, account: Account, name: Intent, since: int
+    ) -> list[VerifiedReceipt | LogEntry]:
         queries, genesis = self._queries, self._queries.trust.genesis
 
         def among(uses: Uses | Run[Use]) -> list[VerifiedReceipt]:
@@ -145,10 +177,12 @@ class Search:
         is_late = since > 1 or account.dated
         earlier = [] if is_late else among(self._unlogged(account))
         if account.log_since and not account.dated:
-            shown = shown_by_nodes(queries, account, [Intent(Cancel(), [name.reference])])
-            match shown.get(name.reference):
-                case (VerifiedReceipt() as first) | Conflict(first=first):
-                    return [*earlier, first]
+            for reference in (name.reference, *other_spellings(name.text or "")):
+                shown = shown_by_nodes(queries, account, [Intent(Cancel(), [reference])])
+                match shown.get(reference):
+                    case (VerifiedReceipt() as first) | Conflict(first=first):
+                        if reference == name.reference or not is_claim(account.id, first):
+                            return [*earlier, first]
         first_height = since if is_late else account.log_since or account.height + 1
         return [*earlier, *among(Uses(map(use_in, own_entries(queries, account, first_height))))]
 

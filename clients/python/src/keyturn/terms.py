@@ -13,7 +13,7 @@ from .errors import require
 from .files import parse_json, read_json, require_only, write_document
 from .genesis import Genesis
 from .lines import amount_from_json
-from .references import kept_for_terms, make_reference
+from .references import kept_for_terms, make_reference, right_spelling
 from .transfers import MAX_BULK_PAYMENTS, Pay, SettlementTerms
 
 _KIND, _WHAT = "keyturn-terms", "a file of terms"
@@ -53,7 +53,12 @@ class TermsFile:
         The settler's own payments are put last, so that the holds can fund them.
         """
         ordered = sorted((Leg(*it) for it in legs), key=lambda it: it.sender == settler)
-        return cls(genesis.hash, name, settler, tuple(ordered))
+        terms = cls(genesis.hash, name, settler, tuple(ordered))
+        # No client would make its holds.
+        right = right_spelling(f"{name.strip()}/1")
+        problem = f"the name gives a hold another spelling of {right}, which names a transaction"
+        require(right is None, f"{problem}; choose a name that is no BIC")
+        return terms
 
     @classmethod
     def load(cls, file: str | Path, genesis: Genesis) -> Self:

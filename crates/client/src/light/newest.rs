@@ -53,6 +53,8 @@ enum Awaited {
     All,
     /// Those of two thirds, and at least three. The one that claims the most is believed last.
     Most,
+    /// Those of half. A liar among them can hide only blocks that this client has not yet verified.
+    Half,
 }
 
 /// What one node says is current.
@@ -75,7 +77,16 @@ impl Light {
     /// # Errors
     /// [`Error::Stale`] if that is old and its node sees no commits.
     pub async fn tip(&self) -> Result<Header> {
-        self.tip_by(async |node: &Node| Ok((self.status_from(node).await?.height, ()))).await
+        self.tip_awaiting(Awaited::All).await
+    }
+
+    /// As [`Self::tip`], from the quicker half of the nodes. It is for reads that many payments wait for.
+    pub async fn quick_tip(&self) -> Result<Header> {
+        self.tip_awaiting(Awaited::Half).await
+    }
+
+    async fn tip_awaiting(&self, whom: Awaited) -> Result<Header> {
+        self.tip_by(whom, async |node: &Node| Ok((self.status_from(node).await?.height, ()))).await
     }
 
     /// As [`Self::tip`], from nodes that have confirmed with their peers that no block is newer. So it
@@ -91,15 +102,16 @@ impl Light {
                 _ => Ok((self.status_from(node).await?.height, ())),
             }
         };
-        self.tip_by(claim).await
+        self.tip_by(Awaited::All, claim).await
     }
 
     async fn tip_by<'a, A: Future<Output = Result<(Height, ())>>>(
         &'a self,
+        whom: Awaited,
         claim: impl Fn(&'a Node) -> A,
     ) -> Result<Header> {
         let prove = async |_: &Node, height, ()| Ok((self.claimed_header(height).await?, ()));
-        Ok(self.persist(|| self.newest_of(Awaited::All, &claim, &prove)).await?.0)
+        Ok(self.persist(|| self.newest_of(whom, &claim, &prove)).await?.0)
     }
 
     /// The account, and the height that it is proved at: the newest that any node proves.
@@ -114,6 +126,11 @@ impl Light {
 
     pub(crate) async fn account_proof(&self, id: AccountId) -> Result<(AccountProof, Header)> {
         self.account_proof_from(Awaited::All, id).await
+    }
+
+    /// As [`Self::account_proof`], from the quicker half of the nodes.
+    pub(crate) async fn quick_account(&self, id: AccountId) -> Result<(AccountProof, Header)> {
+        self.account_proof_from(Awaited::Half, id).await
     }
 
     /// The account that is about to pay. From protocol version 5 an old state gets nothing paid
@@ -377,6 +394,8 @@ impl Light {
                         if whom == Awaited::Most && claims.len() >= most {
                             claims.sort_by_key(|claim| claim.height);
                             claims[most - 1].is_doubted = true;
+                            break;
+                        } else if whom == Awaited::Half && 2 * claims.len() >= pool.nodes.len() {
                             break;
                         }
                     }

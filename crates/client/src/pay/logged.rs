@@ -1,15 +1,14 @@
 //! What a run learns from protocol version 5 on. The chain then refuses a repeat, so these look-ups
 //! only say what has happened, and no signature waits for them (journal/paying-without-state.md).
 
-use keyturn_chain::{Account, AccountId, AccountKind, Action, Floor, Height, Reference};
+use keyturn_chain::{Account, AccountId, AccountKind, Action, Floor, Height};
 use keyturn_crypto::Rule;
+use keyturn_names::{KEPT_FOR_TERMS, is_of_terms};
 
 use super::tally::Tally;
 use super::{Paid, Payment};
 use crate::fate::{Inquiry, Proof, Sought};
 use crate::log::Sender;
-use crate::record::Sent;
-use crate::reference::{KEPT_FOR_TERMS, is_of_terms};
 use crate::{Dating, Error, Light, Result};
 
 pub(crate) const ONLY_DATED: &str = "only a dated account's payment takes `created`";
@@ -109,50 +108,6 @@ impl Tally<'_> {
         on_result: &mut impl FnMut(usize, &Paid),
     ) -> Result<()> {
         self.inquire(self.open_places().collect(), proof, on_result).await
-    }
-
-    /// Finds the open payments that were made under a former spelling. Sending one finds only its own
-    /// reference, since to the chain the others are other payments'.
-    pub async fn look_up_former(&mut self, on_result: &mut impl FnMut(usize, &Paid)) -> Result<()> {
-        self.look_up_spellings(self.payments.former, on_result).await
-    }
-
-    /// As [`Self::look_up_former`], for only the `quoted` ones. This machine's index spares the request.
-    pub async fn look_up_quoted(
-        &mut self,
-        quoted: &[(Reference, u32)],
-        on_result: &mut impl FnMut(usize, &Paid),
-    ) -> Result<()> {
-        let may_have = |it: &&Sender| !quoted.is_empty() && it.has_logged() && it.floor().is_none();
-        let Some(state) = self.state.as_ref().filter(may_have) else { return Ok(()) };
-        let references = Vec::from_iter(quoted.iter().map(|it| it.0));
-        let unused = self.light.unused_up_to(self.sender, &references).await;
-        let end = state.account.posting.entries_hash;
-        if unused.is_some_and(|it| it.through >= state.height || it.hash == end) {
-            return Ok(());
-        }
-        self.look_up_spellings(quoted, on_result).await
-    }
-
-    async fn look_up_spellings(
-        &mut self,
-        spellings: &[(Reference, u32)],
-        on_result: &mut impl FnMut(usize, &Paid),
-    ) -> Result<()> {
-        if !self.state.as_ref().is_some_and(|state| state.has_logged()) {
-            return Ok(());
-        }
-        let may_be_logged = |&&(_, place): &&(Reference, u32)| {
-            self.is_open(place as usize) && self.created(place as usize).is_none()
-        };
-        let former = Vec::from_iter(spellings.iter().filter(may_be_logged).map(|it| it.0));
-        let (light, mut found) = (self.light, Vec::new());
-        light.log_entries(self.sender, &former, |it| found.push(Sent::logged(&it.entry))).await?;
-        // Another payment under a former spelling must not hide this one's own outcome.
-        let places = found.iter().flat_map(|sent| self.wanted.places(sent.reference));
-        let own = Vec::from_iter(places.map(|place| self.payments.list[place].reference));
-        light.log_entries(self.sender, &own, |it| found.push(Sent::logged(&it.entry))).await?;
-        self.judge_all(found, on_result).await
     }
 
     /// Ends the open payments that are at or below a dated sender's floor. No node answers for those.

@@ -7,6 +7,7 @@ mod logged;
 mod next;
 mod redated;
 mod signed;
+mod spellings;
 mod tally;
 mod teller;
 mod turn;
@@ -26,11 +27,14 @@ pub(crate) use self::logged::ONLY_DATED;
 pub use self::next::NextPayment;
 use self::tally::{Grouping, Tally, Unused};
 pub(crate) use self::teller::Tellers;
-pub use self::teller::{Counts, Teller};
+pub use self::teller::{Counts, Teller, Transaction};
 use self::turn::Slot;
 use crate::fate::Proof;
 use crate::record::Sent;
-use crate::{Answer, Client, Dating, Error, Fate, Light, Payer, Pending, Record, Result, Search};
+use crate::{
+    Answer, Client, Dating, Error, Fate, Light, Payer, Pending, Record, ReferenceText, Result,
+    Search,
+};
 
 /// The most payments that wait for receipts at one time.
 const IN_FLIGHT: usize = 16_384;
@@ -51,6 +55,9 @@ pub struct Payments<'a> {
     /// Other references that a payment may have been made under, each with its place in the list.
     /// See [`ReferenceText::former`](crate::ReferenceText::former).
     pub former: &'a [(Reference, u32)],
+    /// The texts that name payments and [are special](ReferenceText::is_special), in order of their
+    /// places. No new payment is made under one that is misspelt.
+    pub texts: &'a [(ReferenceText, u32)],
     /// `None` if the sender has no wallet here.
     pub search: Option<&'a Search>,
 }
@@ -112,6 +119,7 @@ impl Light {
         let through = tally.search_all(None, &mut |_, _| ()).await?.through();
         tally.look_up_logged(proof, &mut |_, _| ()).await?;
         Box::pin(tally.refuse_redated(&mut |_, _| ())).await?;
+        Box::pin(tally.refuse_misspelt(&mut |_, _| ())).await?;
         Ok(Attempts { fates: tally.fates(), through })
     }
 
@@ -150,7 +158,8 @@ impl Client {
             }
         }
         let search = since.map(Search::since);
-        let payments = Payments { list: payments, former: &[], search: search.as_ref() };
+        let payments =
+            Payments { list: payments, former: &[], texts: &[], search: search.as_ref() };
         self.pay_all(payer, payments, |_, paid| on_result(paid)).await
     }
 
@@ -224,6 +233,8 @@ impl Client {
             light.require_none_dormant(&signed, Vec::from_iter(tally.open_references())).await?;
         }
         Box::pin(tally.refuse_redated(on_result)).await?;
+        Box::pin(tally.refuse_misspelt(on_result)).await?;
+        let mut claimed = Vec::new();
         let mut unsent: VecDeque<_> = (0..payments.list.len()).collect();
         unsent.retain(|&place| tally.is_open(place));
         let (mut attempts, mut flow) = (FuturesUnordered::new(), Flow::new(self.copied()));
@@ -280,6 +291,14 @@ impl Client {
                 tally.note_if_among(&said_before, &receipt.header);
             }
             match tally.paid(place, ending) {
+                Some(Paid::Conflict(record))
+                    if tally.is_claimed_by(
+                        place,
+                        &Sent { reference: payments.list[place].reference, record },
+                    ) =>
+                {
+                    claimed.push(place);
+                }
                 Some(paid) => tally.note(place, paid, on_result),
                 None => {
                     may_be_too_old = tally.is_dated() && tally.is_open(place);
@@ -287,7 +306,7 @@ impl Client {
                 }
             }
         }
-        Ok(())
+        Box::pin(tally.follow_claims(claimed, on_result)).await
     }
 }
 

@@ -37,29 +37,40 @@ impl NextPayment {
 
     /// As [`Light::require_fit`]. Sending checks that too.
     pub async fn require_fit(&self, payment: &Payment) -> Result<()> {
-        let payments = Payments { list: std::slice::from_ref(payment), former: &[], search: None };
+        let payments =
+            Payments { list: std::slice::from_ref(payment), former: &[], texts: &[], search: None };
         let mut tally = Tally::new(&self.light, self.payer.account, payments);
         tally.learn_state().await?;
         tally.require_fit().await
     }
 
-    /// As [`Light::require_unquoted`], for a payment whose reference is that of `text`.
-    pub async fn require_unquoted(&self, text: &ReferenceText, payment: &Payment) -> Result<()> {
-        let (name, search) = ((text, payment.details.created), self.search(Height::GENESIS));
-        self.light.require_unquoted(self.payer.account, name, &search).await
+    /// Makes `payment`, whose reference is that of `text`, take effect at most once. It is also found
+    /// under the other spellings of `text`, and refused if it is unpaid and that is misspelt.
+    pub async fn send_as(self, payment: Payment, text: &ReferenceText) -> Result<Paid> {
+        let former = self.light.former(text);
+        self.send_under(payment, (&former, &[(text.clone(), 0)]), None).await
     }
 
-    /// Makes `payment` take effect at most once, as [`Client::pay`] does.
-    /// `former` is from [`Light::former`].
+    /// Makes `payment` take effect at most once, as [`Client::pay`] does. It may have been made under
+    /// the references `former`.
     pub async fn send(
         self,
         payment: Payment,
         former: &[Reference],
         since: Option<Height>,
     ) -> Result<Paid> {
+        self.send_under(payment, (former, &[]), since).await
+    }
+
+    async fn send_under(
+        self,
+        payment: Payment,
+        (former, texts): (&[Reference], &[(ReferenceText, u32)]),
+        since: Option<Height>,
+    ) -> Result<Paid> {
         let former: Vec<_> = former.iter().map(|&reference| (reference, 0)).collect();
         let (list, search) = (&[payment], self.search(since.unwrap_or_default()));
-        let payments = Payments { list, former: &former, search: Some(&search) };
+        let payments = Payments { list, former: &former, texts, search: Some(&search) };
         let client = Client::start_briefly(self.light.clone());
         let tally = Tally::new(&self.light, self.payer.account, payments);
         let mut paid = client.pay_at(Some(self.height), &self.payer, tally, |_, _| ()).await?;
@@ -81,7 +92,7 @@ impl NextPayment {
     ) -> Result<Paid> {
         let list = &[Payment { reference: reference.reference(), action, details }];
         let search = self.search(Height::GENESIS);
-        let payments = Payments { list, former: &[], search: Some(&search) };
+        let payments = Payments { list, former: &[], texts: &[], search: Some(&search) };
         let mut tally = Tally::new(&self.light, self.payer.account, payments);
         let unused = tally.skip_search(reference, self.height).await?;
         let client = Client::start_briefly(self.light.clone());

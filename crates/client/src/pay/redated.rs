@@ -5,13 +5,14 @@ use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
 use keyturn_chain::Action;
+use keyturn_names::is_of_terms;
 use tokio::time::{Duration, timeout};
 
 use super::tally::Tally;
 use super::{Paid, Payment};
 use crate::fate::Proof;
-use crate::reference::is_of_terms;
-use crate::{Dating, Error, Result};
+use crate::past::Currency;
+use crate::{Dating, Error, ReferenceText, Result};
 
 /// Only this many refusals name the first payment's time, since each takes a request.
 const NAMED: usize = 16;
@@ -25,13 +26,6 @@ impl Payment {
     }
 }
 
-/// Whether the index may miss the last payments. The chain refuses their references to what is sent.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Lag {
-    Allowed,
-    None,
-}
-
 /// The places whose references have paid with another time. With a `gap` in the index, that may be any.
 struct Doubtful {
     places: Vec<usize>,
@@ -41,7 +35,11 @@ struct Doubtful {
 impl Tally<'_> {
     /// Ends each open payment whose reference has paid before, or all if nothing can show that.
     pub async fn refuse_redated(&mut self, on_result: &mut impl FnMut(usize, &Paid)) -> Result<()> {
-        let doubtful = self.doubtful(self.open_places().collect(), Lag::Allowed).await?;
+        // The chain refuses a reference that was used lately, but not another spelling of it.
+        let has_bic = |text: &ReferenceText| text.transaction().is_some_and(|it| it.has_bic());
+        let has_others = self.payments.texts.iter().any(|it| has_bic(&it.0));
+        let currency = if has_others { Currency::Present } else { Currency::Recent };
+        let doubtful = self.doubtful(self.open_places().collect(), currency).await?;
         if doubtful.places.is_empty() {
             return Ok(());
         }
@@ -60,13 +58,13 @@ impl Tally<'_> {
         places: Vec<usize>,
         on_result: &mut impl FnMut(usize, &Paid),
     ) -> Result<()> {
-        let doubtful = self.doubtful(places.clone(), Lag::None).await?;
+        let doubtful = self.doubtful(places.clone(), Currency::Present).await?;
         self.refuse_doubtful(doubtful, on_result).await;
         places.into_iter().for_each(|it| self.note(it, Paid::Refused(Error::TooOld), on_result));
         Ok(())
     }
 
-    async fn doubtful(&self, mut places: Vec<usize>, lag: Lag) -> Result<Doubtful> {
+    async fn doubtful(&self, mut places: Vec<usize>, currency: Currency) -> Result<Doubtful> {
         let list = self.payments.list;
         places.retain(|&it| self.is_dated() && !self.is_drawn && list[it].can_be_paid_again());
         if places.is_empty() {
@@ -76,16 +74,13 @@ impl Tally<'_> {
         let mut spellings = Vec::from_iter(places.iter().map(|&it| (list[it].reference, it)));
         spellings.extend(former.filter(|(_, place)| places.binary_search(place).is_ok()));
         let names = Vec::from_iter(spellings.iter().map(|&(it, place)| (it, self.created(place))));
-        let index = self.light.used_names(self.sender);
-        let uses = async {
-            if lag == Lag::None {
-                Box::pin(index.catch_up()).await?;
-            }
-            index.uses(&names).await
-        };
-        match uses.await {
+        match self.light.used_names(self.sender).uses(&names, currency).await {
             Ok(uses) => {
-                let taken = spellings.iter().zip(&uses).filter(|(_, [is_taken, _])| *is_taken);
+                // The log shows a lasting order under another spelling, which may be only a claim.
+                let taken =
+                    spellings.iter().zip(&uses).filter(|&(&(_, place), &[is_taken, is_alike])| {
+                        is_taken && !(is_alike && self.created(place).is_none())
+                    });
                 let mut taken = BTreeSet::from_iter(taken.map(|(&(_, place), _)| place));
                 // The chain itself answers a true repeat.
                 let repeats = places.iter().zip(&uses).filter(|(_, [_, is_repeat])| *is_repeat);

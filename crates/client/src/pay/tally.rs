@@ -37,6 +37,8 @@ pub(super) struct Tally<'a> {
     pub wanted: Wanted,
     /// By place, the time in milliseconds by which a payment must settle. It may be empty.
     pub deadlines: &'a [Option<u64>],
+    /// By place, whether it is a transaction, which only its own reference can give an outcome. It may be empty.
+    pub transactions: &'a [bool],
     /// `None` once release 0.1 can make no further order.
     columns: Option<Columns<'a>>,
     pub results: Vec<Option<Paid>>,
@@ -105,6 +107,7 @@ impl<'a> Tally<'a> {
             payments,
             wanted: Wanted::new(own.chain(payments.former.iter().copied())),
             deadlines: &[],
+            transactions: &[],
             columns: None,
             results: vec![None; count],
             past: Past::Unread,
@@ -364,6 +367,13 @@ impl<'a> Tally<'a> {
         let places = |sent: Sent| self.wanted.places(sent.reference).map(move |at| (at, sent));
         let mut found: Vec<_> = found.into_iter().flat_map(places).collect();
         found.sort_unstable_by_key(|&(place, sent)| (place, sent.record.height, sent.record.id));
+        let claims = found.extract_if(.., |(place, sent)| {
+            let is_own = sent.reference == self.payments.list[*place].reference;
+            if is_own { self.is_claimed_by(*place, sent) } else { sent.is_claim(self.sender) }
+        });
+        let is_own =
+            |(place, sent): &(usize, Sent)| sent.reference == self.payments.list[*place].reference;
+        let claimed = Vec::from_iter(claims.filter(is_own).map(|it| it.0));
         // An id covers a long order's `after`, which all of one sender's share in a block.
         let (mut afters, mut kept_after) = (HashMap::new(), None);
         'payments: for outcomes in found.chunk_by(|one, next| one.0 == next.0) {
@@ -404,6 +414,12 @@ impl<'a> Tally<'a> {
                 let is_former = sent.reference != self.payments.list[place].reference;
                 if is_former {
                     self.under_former.insert(place);
+                    if self.transactions.get(place) == Some(&true) {
+                        paid = Paid::Refused(Error::Respelt {
+                            reference: sent.reference,
+                            first: *record,
+                        });
+                    }
                 }
                 judged.push((paid, !is_former && self.is_logged(record.height)));
             }
@@ -412,7 +428,7 @@ impl<'a> Tally<'a> {
                 judged.into_iter().rev().max_by_key(|(paid, is_kept)| (paid.weight(), *is_kept));
             self.note(place, best.expect("it has one").0, on_result);
         }
-        Ok(())
+        Box::pin(self.follow_claims(claimed, on_result)).await
     }
 
     /// The hashes that a long order with `last_valid` is known here to have followed.

@@ -72,7 +72,7 @@ fn paying_one(light: Light, wallet: Wallet, payment: Payment, drawn: Drawn, acti
 fn paying_many(client: Client, wallet: Wallet, list: Vec<Payment>, signed: Transfer) {
     spawn(async move {
         let (payer, search) = (wallet.payer(client.light()).await?, wallet.search(Height(1)));
-        let payments = Payments { list: &list, former: &[], search: Some(&search) };
+        let payments = Payments { list: &list, former: &[], texts: &[], search: Some(&search) };
         client.height().await;
         client.light().earlier_attempts(wallet.id, payments).await?;
         client.pay(&payer, &list, None, |_| ()).await?;

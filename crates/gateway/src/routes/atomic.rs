@@ -31,7 +31,6 @@ pub async fn pay_atomically(
     let requests = AtomicRequest::parse(&body.bytes).map_err(Refusal::malformed)?.payments;
     requests.iter().try_for_each(|it| app.require_not_ahead(it.created))?;
     app.readiness.require_running()?;
-    app.read(app.require_unused(&requests)).await?;
     let list = Vec::from_iter(requests.iter().map(PaymentRequest::payment));
     let texts = Vec::from_iter(requests.iter().map(|it| &it.reference.0));
     let paid = app.pay_list(list.len(), app.teller().pay_atomically_as(&list, &texts)).await?;

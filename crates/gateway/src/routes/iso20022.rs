@@ -10,10 +10,10 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::ZonedDateTime;
 use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_chain::{Action, LogProof, Reference};
-use keyturn_client::{Error, Paid, Record, ReferenceText};
-use keyturn_iso20022::{
-    Claim, Currency, Ending, Instruction, MAX_BYTES, Message, Proved, Scheme, Status,
-};
+use keyturn_client::{Error, Paid, Record, Transaction};
+use keyturn_crypto::MemberSecret;
+use keyturn_iso20022::{Currency, Ending, Instruction, MAX_BYTES, Message, Proved, Scheme, Status};
+use keyturn_names::Claim;
 use keyturn_payments::period::now_ms;
 use keyturn_serve::extract::{Payload, typed};
 use tokio::time::timeout;
@@ -21,7 +21,7 @@ use tokio::time::timeout;
 use super::pay::conflict;
 use crate::refusal::{Answer, Refusal};
 use crate::wire::ErrorBody;
-use crate::{App, paths};
+use crate::{App, in_time, paths};
 
 pub const XML: &str = "application/xml";
 const RECEIPTS_AT_ONCE: usize = 32;
@@ -32,7 +32,7 @@ const QUICK_WAVE: Duration = Duration::from_secs(2);
 /// Lets a payment's own time limit come first, which counts it as in doubt.
 const GRACE: Duration = Duration::from_secs(1);
 
-/// The first outcome under a transaction's own reference, or a payment under one of its aliases.
+/// The first outcome under a transaction's own reference, or under another spelling of its name.
 type Known = (Reference, Record);
 /// A message's transactions, and the outcome of each.
 type Ended = (Vec<Instruction>, Vec<Known>);
@@ -48,17 +48,18 @@ type Open<'a> = (&'a mut Instruction, &'a mut Option<Known>);
 pub async fn transfer(State(app): State<Arc<App>>, body: Payload<MAX_BYTES>) -> Answer {
     app.gateway.messaging.require_directory()?;
     let (message, _room) = app.parse(body).await?;
+    let secret = app.gateway.messaging.secret.get().await?;
     if !app.light().has_log_now().await? {
         return Err(Refusal::new(501, "not_configured", "ISO 20022 needs protocol version 5"));
     }
     let message = Arc::new(message);
     let ended = match app.gateway.messaging.currency(app.light()).await {
-        Ok(currency) => app.settle(&message, currency).await?,
-        Err(refusal) => app.past_outcomes(&message).await.ok().flatten().ok_or(refusal)?,
+        Ok(currency) => app.settle(&message, secret, currency).await?,
+        Err(refusal) => app.past_outcomes(&message, secret).await.ok().flatten().ok_or(refusal)?,
     };
-    let rivals = app.rivals(&ended).await?;
-    let statuses = stream::iter(ended.0.into_iter().zip(ended.1).zip(rivals))
-        .map(|((instruction, first), is_rivals)| app.status(instruction, first, is_rivals))
+    let marked = app.marked(&ended).await?;
+    let statuses = stream::iter(ended.0.into_iter().zip(ended.1).zip(marked))
+        .map(|((instruction, first), is_marked)| app.status(instruction, first, is_marked))
         .buffered(RECEIPTS_AT_ONCE);
     let statuses: Vec<_> = statuses.try_collect().await?;
     off_thread(move || Ok(typed(XML, message.report(&statuses, rand::random(), now_ms())))).await
@@ -79,40 +80,44 @@ impl App {
     /// The message, and what it counts for toward the limits for as long as its transactions wait.
     async fn parse(&self, body: Payload<MAX_BYTES>) -> Answer<(Message, impl Send + use<>)> {
         let (turn, room) = (self.parsed.clone().acquire_owned().await, self.transactions.clone());
-        let directory = self.gateway.messaging.directory.clone();
+        let (directory, account) =
+            (self.gateway.messaging.directory.clone(), self.teller().account());
         off_thread(move || {
             let _turn = turn;
             let message = Message::parse(&body.bytes).map_err(Refusal::malformed)?;
-            let message = message.checked_against(&directory);
+            let message = message.checked_against(&directory, &account);
             let places = room.try_acquire_many_owned(message.count() as u32);
             Ok((message, (places.map_err(|_| Refusal::busy("transactions"))?, body)))
         })
         .await
     }
 
-    async fn plan(&self, message: &Arc<Message>, currency: Currency) -> Answer<Vec<Instruction>> {
-        let (directory, version) =
-            (self.gateway.messaging.directory.clone(), self.light().version());
+    async fn plan(
+        &self,
+        message: &Arc<Message>,
+        secret: Arc<MemberSecret>,
+        currency: Currency,
+    ) -> Answer<Vec<Instruction>> {
+        let (directory, account) =
+            (self.gateway.messaging.directory.clone(), self.teller().account());
         let (message, first_version) = (message.clone(), self.light().genesis().version);
         off_thread(move || {
-            let now = ZonedDateTime::now();
-            let scheme =
-                Scheme { currency: &currency, directory: &directory, now, version, first_version };
-            let plan = scheme.plan(&message).map_err(Refusal::malformed)?;
-            // The teller would refuse such a transaction only after it has taken the others.
-            for (instruction, number) in plan.iter().zip(1..) {
-                ReferenceText::ordinary(&instruction.reference.to_string()).map_err(|cause| {
-                    Refusal::malformed(format_args!("transaction {number}: {cause}"))
-                })?;
-            }
-            Ok(plan)
+            let (secret, currency, directory, now) =
+                (&*secret, &currency, &*directory, ZonedDateTime::now());
+            let scheme = Scheme { account, secret, currency, directory, now, first_version };
+            scheme.plan(&message).map_err(Refusal::malformed)
         })
         .await
     }
 
     /// Gives each transaction an outcome, unless it has one.
-    async fn settle(&self, message: &Arc<Message>, currency: Currency) -> Answer<Ended> {
-        let mut plan = self.plan(message, currency).await?;
+    async fn settle(
+        &self,
+        message: &Arc<Message>,
+        secret: Arc<MemberSecret>,
+        currency: Currency,
+    ) -> Answer<Ended> {
+        let mut plan = self.plan(message, secret, currency).await?;
         let known = self.known_outcomes(message, &plan).await?;
         let outcomes = timeout(COMMIT_TIMEOUT + GRACE, self.outcomes(&mut plan, known)).await;
         Ok((plan, outcomes.map_err(|_| Refusal::undecided())??))
@@ -120,14 +125,18 @@ impl App {
 
     /// `None` unless the log has an outcome for each transaction. It sends nothing, and so needs only the
     /// currency as it was at those outcomes, which a halted chain still proves.
-    async fn past_outcomes(&self, message: &Arc<Message>) -> Answer<Option<Ended>> {
+    async fn past_outcomes(
+        &self,
+        message: &Arc<Message>,
+        secret: Arc<MemberSecret>,
+    ) -> Answer<Option<Ended>> {
         let (light, account) = (self.light(), self.teller().account());
         let currency_since = |height| self.gateway.messaging.currency_since(light, account, height);
         let currency = currency_since(light.height()).await?;
-        let plan = self.plan(message, currency.clone()).await?;
-        let mut known = vec![None; plan.len()];
-        self.ask_log(&plan, &mut known, |_| true).await?;
-        let Some(known) = Option::<Vec<_>>::from_iter(known) else { return Ok(None) };
+        let plan = self.plan(message, secret, currency.clone()).await?;
+        let Some(known) = Option::<Vec<_>>::from_iter(self.ask_log(&plan).await?) else {
+            return Ok(None);
+        };
         let last = known.iter().map(|it| it.1.height).max().unwrap_or_default();
         Ok((currency_since(last).await? == currency).then_some((plan, known)))
     }
@@ -142,87 +151,71 @@ impl App {
         // A resend need not sign the cancellations again that have had their outcome.
         let cancels_many =
             plan.iter().filter(|it| it.action == Action::Cancel).count() > FIRST_WAVE;
-        let (mut known, asks_all) = (vec![None; plan.len()], objection.is_some() || cancels_many);
-        self.ask_log(plan, &mut known, |it| asks_all || !it.aliases.is_empty()).await?;
+        let mut known = match objection.is_some() || cancels_many {
+            true => self.ask_log(plan).await?,
+            false => vec![None; plan.len()],
+        };
         if let Some(cause) = objection.filter(|_| known.contains(&None)) {
             return Err(Refusal::malformed(cause));
         }
         // One that has its outcome needs no check, which an index with a gap would fail.
         if self.require_none_dated(plan, &known).await.is_err() {
-            self.ask_log(plan, &mut known, |_| true).await?;
+            known = self.ask_log(plan).await?;
             self.require_none_dated(plan, &known).await?;
         }
         Ok(known)
     }
 
-    /// Notes the outcomes that the log has of the open instructions that are `asked`.
-    async fn ask_log(
-        &self,
-        plan: &[Instruction],
-        known: &mut [Option<Known>],
-        asked: impl Fn(&Instruction) -> bool,
-    ) -> Answer<()> {
-        // Aliases come last, since they are mostly absent, and a halted node denies nothing.
-        let steps: [fn(&Instruction) -> &[Reference]; 2] =
-            [|it| std::slice::from_ref(&it.reference), |it| &it.aliases];
-        for sought in steps {
-            let open =
-                plan.iter().zip(&mut *known).filter(|(it, known)| known.is_none() && asked(it));
-            let open = Vec::from_iter(open);
-            let logged =
-                self.logged(open.iter().flat_map(|it| sought(it.0)).copied().collect()).await?;
-            for (instruction, known) in open {
-                *known = (sought(instruction).iter())
-                    .find_map(|it| self.outcome_for(instruction, *it, *logged.get(it)?));
-            }
-        }
-        Ok(())
+    /// The outcome that the log has of each transaction's own reference.
+    async fn ask_log(&self, plan: &[Instruction]) -> Answer<Vec<Option<Known>>> {
+        let logged = self.logged(plan.iter().map(|it| it.reference).collect()).await?;
+        Ok(plan.iter().map(|it| Some((it.reference, *logged.get(&it.reference)?))).collect())
     }
 
-    /// Any order under an alias but a claim may be the transaction, or have withdrawn it.
-    fn outcome_for(&self, own: &Instruction, reference: Reference, first: Record) -> Option<Known> {
-        (reference == own.reference || !self.is_lock(reference, &first))
-            .then_some((reference, first))
-    }
-
-    /// For each transaction, whether another's mark came before the payment that has its reference.
-    async fn rivals(&self, (plan, outcomes): &Ended) -> Answer<Vec<bool>> {
+    /// For each transaction, whether release 0.4.1 put its mark into a claim before the payment that has
+    /// its reference.
+    async fn marked(&self, (plan, outcomes): &Ended) -> Answer<Vec<bool>> {
         let account = self.teller().account();
-        let firsts = outcomes.iter().map(|it| it.1);
-        let markings = Vec::from_iter(
-            plan.iter()
-                .zip(firsts)
-                .map(|(it, first)| (it.marking_for(account, proved(first)), first)),
-        );
-        let logged =
-            self.logged(markings.iter().filter_map(|it| Some(it.0?.reference)).collect()).await?;
-        let is_rivals = |(own, paid): (Option<&Claim>, Record)| {
-            let marked = own.and_then(|own| Some((own, logged.get(&own.reference)?)));
-            marked.is_some_and(|(own, it)| it.height < paid.height && !own.is(account, it.id))
+        let marking = |(it, &(_, first)): (&Instruction, &Known)| {
+            Some((it.marking_for(account, proved(first))?.clone(), first))
         };
-        Ok(markings.into_iter().map(is_rivals).collect())
+        let markings = Vec::from_iter(plan.iter().zip(outcomes).map(marking));
+        let logged =
+            self.logged(markings.iter().flatten().map(|it| it.0.reference).collect()).await?;
+        let is_marked = |(own, paid): (Claim, Record)| {
+            logged
+                .get(&own.reference)
+                .is_some_and(|it| it.height < paid.height && own.is(account, it.id))
+        };
+        Ok(markings.into_iter().map(|it| it.is_some_and(is_marked)).collect())
     }
 
-    /// It comes before any order, since the answer `reused` says that nothing is on its way.
+    /// Refuses a message if a payment with a `created` has one of its names. It comes before any order,
+    /// since the answer `reused` says that nothing is on its way.
     async fn require_none_dated(
         &self,
         plan: &[Instruction],
         known: &[Option<Known>],
     ) -> Answer<()> {
-        for (instruction, _) in plan.iter().zip(known).filter(|(_, known)| known.is_none()) {
-            for &reference in instruction.aliases.iter().chain([&instruction.reference]) {
-                self.require_no_other_time(reference, None).await?;
-            }
+        let Some(names) = &self.gateway.names else { return Ok(()) };
+        let mut references = Vec::new();
+        for (it, _) in plan.iter().zip(known).filter(|(_, known)| known.is_none()) {
+            references.extend(it.spellings.iter().chain([&it.reference]));
+            references.extend(it.claim.iter().map(|claim| claim.reference));
+            references.extend(self.light().quoted(&it.text));
         }
-        Ok(())
+        if references.is_empty() {
+            return Ok(());
+        }
+        match in_time(async { Ok(names.taken_among(&references).await?) }).await? {
+            Some(reference) => Err(self.refusal(Error::Redated { reference, created: None })),
+            None => Ok(()),
+        }
     }
 
     /// The outcomes that the chain's log has for any of `references`.
-    pub(super) async fn logged(
-        &self,
-        mut references: Vec<Reference>,
-    ) -> Answer<HashMap<Reference, Record>> {
-        if references.is_empty() || !self.light().has_log() {
+    async fn logged(&self, mut references: Vec<Reference>) -> Answer<HashMap<Reference, Record>> {
+        if references.is_empty() {
             return Ok(HashMap::new());
         }
         references.sort_unstable();
@@ -246,7 +239,7 @@ impl App {
         while known.contains(&None) {
             let open = plan.iter_mut().zip(&mut known).filter(|(_, known)| known.is_none());
             let (mut cancelled, mut paid): (Vec<_>, Vec<_>) =
-                open.partition(|(it, _)| it.claims.is_empty() && it.action == Action::Cancel);
+                open.partition(|(it, _)| it.claim.is_none() && it.action == Action::Cancel);
             let ends = tokio::join!(self.send_all(&mut paid), self.send_in_waves(&mut cancelled));
             ends.0.and(ends.1)?;
         }
@@ -272,49 +265,52 @@ impl App {
     /// Sends each one's next order. It stays open if it needs another after that.
     async fn send_all(&self, open: &mut [Open<'_>]) -> Answer<()> {
         let sends = Vec::from_iter(open.iter().map(|(instruction, _)| self.send(instruction)));
-        for (end, (instruction, known)) in join_all(sends).await.into_iter().zip(open) {
-            match end? {
-                Some(first) if instruction.claims.is_empty() => {
+        let mut outrun = Vec::new();
+        for (paid, (instruction, known)) in join_all(sends).await.into_iter().zip(open) {
+            match (paid?, instruction.claim.take()) {
+                (Paid::Now(_) | Paid::Before(_), Some(_)) => {}
+                (Paid::Conflict(first), Some(claim)) => {
+                    outrun.push((instruction.reference, (claim.reference, first), known));
+                }
+                (Paid::Now(first) | Paid::Before(first) | Paid::Conflict(first), None) => {
                     **known = Some((instruction.reference, first));
                 }
-                Some(first) => {
-                    let claim = instruction.claims.remove(0);
-                    if instruction.aliases.contains(&claim.reference) {
-                        **known = self.outcome_for(instruction, claim.reference, first);
-                    } else if !claim.is(self.teller().account(), first.id) {
-                        instruction.give_way();
-                    }
+                (Paid::Refused(Error::Respelt { reference, first }), _) => {
+                    **known = Some((reference, first));
                 }
-                None => instruction.expire(),
+                (Paid::Refused(Error::Late), _) => instruction.expire(),
+                // Other transactions may be on their way. The resend is refused before it sends any.
+                (Paid::Refused(Error::Redated { .. }), _) => return Err(Refusal::undecided()),
+                (Paid::Refused(error), _) => return Err(Refusal::from(error).after_sending()),
             }
+        }
+        // A payment under the spelling that it was to claim must not hide its own outcome.
+        let logged = self.logged(outrun.iter().map(|it| it.0).collect()).await?;
+        for (own, other, known) in outrun {
+            **known = Some(logged.get(&own).map_or(other, |&first| (own, first)));
         }
         Ok(())
     }
 
-    /// Gives the first outcome under the next order's reference, or `None` if its deadline has come.
-    async fn send(&self, instruction: &Instruction) -> Answer<Option<Record>> {
-        let Instruction { reference, action, details, claims, .. } = instruction;
-        let (deadline, reference, action, memo) = match claims.first() {
-            Some(it) => {
-                (None, it.reference, Claim::action(self.teller().account()), it.memo.clone())
-            }
-            None => (instruction.deadline(), *reference, action.clone(), details.memo.clone()),
-        };
-        let paying = self.teller().pay_lasting_by(deadline, reference, action, memo);
-        match self.pay(paying).await? {
-            Paid::Now(record) | Paid::Before(record) | Paid::Conflict(record) => Ok(Some(record)),
-            Paid::Refused(Error::Late) => Ok(None),
-            // Other transactions may be on their way. The resend is refused before it sends any.
-            Paid::Refused(Error::Redated { .. }) => Err(Refusal::undecided()),
-            Paid::Refused(error) => Err(Refusal::from(error).after_sending()),
+    async fn send(&self, instruction: &Instruction) -> Answer<Paid> {
+        let (Instruction { text, spellings, action, details, .. }, teller) =
+            (instruction, self.teller());
+        if let Some(Claim { reference, memo }) = instruction.claim.clone() {
+            return self
+                .pay(teller.pay_lasting(reference, Claim::action(teller.account()), memo))
+                .await;
         }
+        let (action, memo, deadline) =
+            (action.clone(), details.memo.clone(), instruction.deadline());
+        self.pay(teller.pay_transaction(Transaction { text, spellings, action, memo, deadline }))
+            .await
     }
 
     async fn status(
         &self,
         instruction: Instruction,
         (reference, first): Known,
-        is_rivals: bool,
+        is_marked: bool,
     ) -> Answer<Status> {
         let present = self.up_to_date(first).await?;
         let doubt = |cause: &str| {
@@ -334,8 +330,7 @@ impl App {
                 Ending::Other(proved, Some(receipt.await?.transfer.order.into()))
             }
         };
-        let status = instruction.status(ending);
-        status.filter(|it| !(is_rivals && matches!(it, Status::Settled(_)))).ok_or_else(|| {
+        instruction.status(ending, is_marked).ok_or_else(|| {
             doubt("has a transaction's reference and amount, but is still held, or may be another payment")
         })
     }

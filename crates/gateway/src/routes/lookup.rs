@@ -7,7 +7,6 @@ use axum::extract::State;
 use keyturn_api::BINARY;
 use keyturn_chain::{Height, Subject};
 use keyturn_client::{Record, Search};
-use keyturn_iso20022::reference_of_text;
 use keyturn_payments::{Found, find};
 use keyturn_serve::extract::{Path, Query, typed};
 use serde::Deserialize;
@@ -29,10 +28,10 @@ pub struct Which {
     since: Option<Height>,
 }
 
-/// The outcome of a payment. It sends nothing.
+/// The outcome of a payment from this account. It sends nothing.
 #[utoipa::path(get, path = paths::PAYMENT, tag = "payments", params(("reference" = String, Path), Which), responses(
     (status = OK, body = PaymentAnswer),
-    (status = NOT_FOUND, body = ErrorBody, description = "It is unpaid up to `unpaid_through`."),
+    (status = NOT_FOUND, body = ErrorBody, description = "It is unpaid up to `unpaid_through`. The code is `incoming` if a payment to this account has the reference."),
     (status = CONFLICT, body = ErrorBody, description = "It gives no `created`, and `first` has the reference with one."),
 ))]
 pub async fn payment(
@@ -73,20 +72,7 @@ async fn outcome(app: &App, Name(text): &Name, which: Which) -> Answer<(Record, 
     let (created, since) = (which.created.map(|it| it.0), which.since.unwrap_or_default());
     let search = Search { since, ..app.gateway.search.clone() };
     let (light, account) = (app.light(), app.teller().account());
-    let mut found = find(light, account, (text, created), &search).await?;
-    let transaction = match &found {
-        Found::Outcome(record, _) if app.is_lock(text.reference(), record) => {
-            reference_of_text(text.as_str())
-        }
-        Found::Unpaid { .. } if created.is_none() => {
-            app.transactions_named([text].into_iter()).await?[0].map(|it| it.1)
-        }
-        _ => None,
-    };
-    if let Some(reference) = transaction {
-        found = Box::pin(find(light, account, (&reference.into(), None), &search)).await?;
-    }
-    match found {
+    match find(light, account, (text, created), &search).await? {
         Found::Outcome(record, subject) => Ok((record, subject)),
         Found::Dated(receipt) => {
             let order = &receipt.transfer.order;
@@ -99,9 +85,17 @@ async fn outcome(app: &App, Name(text): &Name, which: Which) -> Answer<(Record, 
         }
         Found::Unpaid { through } => {
             let proved = format!(
-                "the statement proves that it had no outcome from height {since} through {through}. An \
-                 attempt that is under way can still get one"
+                "this look-up covers only the account's outgoing payments. Its statement proves that none \
+                 had an outcome under this reference from height {since} through {through}. An attempt \
+                 that is under way can still get one"
             );
+            // Only the account's own payments are looked up by a creation time.
+            if created.is_none() && light.has_received(account, text.reference(), since).await? {
+                let other =
+                    "A payment to this account has the reference, and /v1/incoming lists that";
+                return Err(Refusal::new(404, "incoming", format_args!("{proved}. {other}"))
+                    .with(|body| body.unsent_through = Some(through)));
+            }
             Err(Refusal::new(404, "unpaid", proved)
                 .with(|body| body.unpaid_through = Some(through)))
         }

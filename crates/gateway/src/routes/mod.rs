@@ -9,7 +9,6 @@ mod issuer;
 mod lookup;
 mod monitoring;
 mod pay;
-mod spelling;
 mod statement;
 mod terms;
 

@@ -8,14 +8,14 @@ use axum::extract::State;
 use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_chain::{Action, Floor, Reference};
 use keyturn_client::{Error, Light, Paid, Payment, Record};
+use keyturn_names::Claim;
 use keyturn_payments::period::now_ms;
-use keyturn_payments::{Found, find};
 use keyturn_serve::extract::Payload;
 use tokio::time::timeout;
 
 use crate::refusal::{Answer, Refusal};
 use crate::wire::{ErrorBody, MAX_PAYMENT_BYTES, PaymentAnswer, PaymentRequest, Time};
-use crate::{App, in_time, paths};
+use crate::{App, paths};
 
 /// Pays once, however often and through whichever copy it is sent, and waits for the outcome.
 #[utoipa::path(post, path = paths::PAYMENTS, tag = "payments", request_body = PaymentRequest, responses(
@@ -29,7 +29,6 @@ pub async fn pay(
 ) -> Answer<Json<PaymentAnswer>> {
     let request = PaymentRequest::parse(&body.bytes).map_err(Refusal::malformed)?;
     app.require_not_ahead(request.created)?;
-    app.require_unused(std::slice::from_ref(&request)).await?;
     let mut payment = request.payment();
     if let Some(time) = request.hold {
         let (receiver, amount, blocks) = (request.to, request.amount, app.hold_blocks(time).await?);
@@ -62,36 +61,13 @@ impl App {
         Ok(())
     }
 
-    /// Refuses what the chain would pay, though the caller has used its reference before.
-    pub(super) async fn require_unused(&self, requests: &[PaymentRequest]) -> Answer<()> {
-        let named =
-            Box::pin(self.transactions_named(requests.iter().map(|it| &it.reference.0))).await?;
-        for (request, named) in requests.iter().zip(named) {
-            let Some((first, reference)) = named else { continue };
-            let name = (&request.reference.0, request.created.map(|it| it.0));
-            // The log does not show a dated payment's own outcome.
-            let own = async {
-                let (account, search) = (self.teller().account(), &self.gateway.search);
-                Ok(Box::pin(find(self.light(), account, name, search)).await?)
-            };
-            if name.1.is_none() || !matches!(self.queued_read(own).await?, Found::Outcome(..)) {
-                return Err(Box::pin(self.taken(first, reference)).await);
-            }
+    /// The answer to a request whose `reference`, or another spelling of it, has had the outcome `first`.
+    pub(super) async fn taken(&self, first: Record, reference: Reference) -> Refusal {
+        // A claim is rejected, though its transaction may be paid.
+        if Claim::lock(reference).is(self.teller().account(), first.id) {
+            return Error::Claimed.into();
         }
-        Ok(())
-    }
-
-    /// Refuses a dated account's reference that has been paid with another `created`.
-    pub(super) async fn require_no_other_time(
-        &self,
-        reference: Reference,
-        created: Option<u64>,
-    ) -> Answer<()> {
-        let Some(names) = &self.gateway.names else { return Ok(()) };
-        if !in_time(async { Ok(names.is_taken(reference, created).await?) }).await? {
-            return Ok(());
-        }
-        Err(self.refusal(Error::Redated { reference, created: None }))
+        self.up_to_date(first).await.map_or_else(|error| error, |it| conflict(&it, reference))
     }
 
     /// A 409 `reused` always says up to which height the attempt may take effect.

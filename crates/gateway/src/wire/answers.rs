@@ -264,6 +264,9 @@ pub struct ErrorBody {
     /// With `unpaid`, the height up to which that is proved.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unpaid_through: Option<Height>,
+    /// In place of that, if a payment to this account has the reference.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unsent_through: Option<Height>,
     /// With `reused`, the last height at which this attempt can take effect.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub last_valid: Option<Height>,

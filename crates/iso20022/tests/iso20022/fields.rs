@@ -1,16 +1,15 @@
 //! No element of a message is dropped: it changes the order, is refused, or is listed as harmless.
 
 use keyturn_chain::Action;
-use keyturn_crypto::ProtocolVersion;
 
-use crate::{Bank, TRANSFER, edited};
+use crate::{Bank, TRANSFER, account, edited};
 
 /// Every element of a group header and a transaction in versions 2 to 13, but for those of a cover.
-const FULL: &str = include_str!("full.xml");
+pub const FULL: &str = include_str!("full.xml");
 const MANUAL: &str = include_str!("../../../../docs/iso20022.md");
 
 /// Each element's path below the body, and the place at which its content ends.
-fn elements(text: &str) -> Vec<(Vec<&str>, usize)> {
+pub fn elements(text: &str) -> Vec<(Vec<&str>, usize)> {
     let (mut open, mut all) = (Vec::new(), Vec::new());
     for (at, _) in text.match_indices('<') {
         let name = text[at + 1..].split(['>', ' ']).next().unwrap();
@@ -34,11 +33,7 @@ fn is_listed_as_harmless(path: &[&str]) -> bool {
 
 #[test]
 fn a_change_to_any_field_counts_unless_the_manual_calls_that_field_harmless() {
-    [ProtocolVersion::V5, ProtocolVersion::V6].into_iter().for_each(change_each_field);
-}
-
-fn change_each_field(version: ProtocolVersion) {
-    let bank = Bank { version, ..Bank::of_one("USD", "021000021") };
+    let bank = Bank::of_one("USD", "021000021");
     let without = |text: &str, name: &str| {
         let (start, end) = (format!("<{name}>"), format!("</{name}>"));
         let (start, end) = (text.rfind(&start).unwrap(), text.rfind(&end).unwrap() + end.len());
@@ -56,7 +51,7 @@ fn change_each_field(version: ProtocolVersion) {
     for form in &forms {
         let order = |text: &str| {
             bank.plan(text).ok().map(|it| {
-                (it[0].reference, it[0].action.clone(), it[0].details.clone(), it[0].claims.clone())
+                (it[0].reference, it[0].action.clone(), it[0].details.clone(), it[0].claim.clone())
             })
         };
         assert_ne!(bank.only(form).action, Action::Cancel);
@@ -106,6 +101,7 @@ fn a_transfer_that_another_message_quotes_is_not_paid() {
         format!(r#"<Document xmlns="{iso}:camt.056.001.08"><A>{body}</A></Document>"#),
         format!(r#"<E>{body}<Document xmlns="{iso}:pacs.002.001.10"/></E>"#),
         format!("<Report><SplmtryData><Envlp>{body}</Envlp></SplmtryData></Report>"),
+        format!(r#"<Document xmlns="urn:swift:xsd:camt.056.001.08"><A>{body}</A></Document>"#),
         format!("<Recall><OrgnlMsg>{body}</OrgnlMsg></Recall>"),
         format!("<E><AppHdr><MsgDefIdr>camt.056.001.08</MsgDefIdr></AppHdr>{body}</E>"),
     ] {
@@ -116,5 +112,36 @@ fn a_transfer_that_another_message_quotes_is_not_paid() {
     for envelope in ["head.003.001.01", "nvlp.001.001.01"] {
         let text = format!(r#"<E xmlns="{iso}:{envelope}"><AppHdr>{header}</AppHdr>{body}</E>"#);
         assert_eq!(Bank::usual().codes(&text), ["ACSC"]);
+    }
+}
+
+#[test]
+fn a_transaction_needs_its_debtor_and_its_creditor() {
+    for party in ["<Dbtr><Nm>Ann Lee</Nm></Dbtr>", "<Cdtr><Nm>Café Bleu</Nm></Cdtr>"] {
+        assert!(Bank::usual().plan(&edited(party, "")).unwrap_err().to_string().contains("Cdtr"));
+    }
+}
+
+#[test]
+fn a_transaction_must_name_the_sender_if_the_directory_lists_that() {
+    let mut bank = Bank::usual();
+    assert_eq!(bank.codes(&edited("AAAADEFF", "ZZZZUS33")), ["ACSC"]);
+    for (id, of) in [("AAAADEFF", 0), ("37040044", 0), ("AAAADEFF777", 7)] {
+        bank.directory.insert(id, None, account(of)).unwrap();
+    }
+    let instructed_by = |id: &str, before: &str| {
+        let agent = format!("<InstgAgt><FinInstnId>{id}</FinInstnId></InstgAgt>{before}");
+        edited("AAAADEFF", "ZZZZUS33").replace(before, &agent)
+    };
+    for (text, is_paid) in [
+        (edited("AAAADEFF", "aaaadeffXXX"), true),
+        (edited("AAAADEFF", "AAAADEFF123"), true),
+        (instructed_by("<BICFI>AAAADEFF</BICFI>", "</GrpHdr>"), true),
+        (instructed_by("<ClrSysMmbId><MmbId>37040044</MmbId></ClrSysMmbId>", "<Dbtr>"), true),
+        (instructed_by("<Nm>AAAADEFF</Nm>", "<Dbtr>"), false),
+        (edited("AAAADEFF", "AAAADEFF777"), false),
+        (edited("AAAADEFF", ""), false),
+    ] {
+        assert_eq!(bank.plan(&text).is_ok(), is_paid, "{text}");
     }
 }

@@ -2,10 +2,11 @@ mod directory;
 mod fields;
 mod planning;
 mod reading;
+mod resends;
 mod schemas;
 
 use keyturn_chain::{AccountId, Action, Amount, Height, Outcome, TransferId};
-use keyturn_crypto::ProtocolVersion;
+use keyturn_crypto::{MemberSecret, ProtocolVersion};
 use keyturn_iso20022::{Currency, Directory, Ending, Instruction, Message, Proved, Scheme, Status};
 
 const TRANSFER: &str = include_str!("transfer.xml");
@@ -37,9 +38,8 @@ fn transaction() -> &'static str {
 struct Bank {
     currency: Currency,
     directory: Directory,
-    version: ProtocolVersion,
-    /// That of the genesis, if the version has been raised.
-    raised_from: Option<ProtocolVersion>,
+    secret: MemberSecret,
+    first_version: ProtocolVersion,
 }
 
 impl Bank {
@@ -50,8 +50,8 @@ impl Bank {
         Self {
             currency: Currency::new(currency, None).unwrap(),
             directory,
-            version: ProtocolVersion::V5,
-            raised_from: None,
+            secret: MemberSecret::from_seed(&[1; 32]),
+            first_version: ProtocolVersion::V6,
         }
     }
 
@@ -68,11 +68,11 @@ impl Bank {
 
     /// It is 5 January 2027 in its zone, and still the day before in UTC.
     fn plan(&self, text: &str) -> keyturn_iso20022::Result<Vec<Instruction>> {
-        let Self { currency, directory, version, raised_from } = self;
-        let first_version = raised_from.unwrap_or(*version);
+        let (Self { currency, directory, secret, first_version }, account) = (self, account(0));
         let now = "2027-01-05T08:00+11:00[+11:00]".parse().unwrap();
-        let scheme = Scheme { currency, directory, now, version: *version, first_version };
-        let message = Message::parse(text.as_bytes())?.checked_against(directory);
+        let scheme =
+            Scheme { account, secret, currency, directory, now, first_version: *first_version };
+        let message = Message::parse(text.as_bytes())?.checked_against(directory, &account);
         message.objection().map_or_else(|| scheme.plan(&message), Err)
     }
 
@@ -83,10 +83,13 @@ impl Bank {
     /// The statuses on a chain that takes each instruction.
     fn statuses(&self, text: &str) -> Vec<Status> {
         let status = |it: Instruction| {
-            it.status(Ending::Own(proved(match it.action {
-                Action::Cancel => Outcome::Rejected(keyturn_chain::Reason::Cancelled),
-                _ => Outcome::Settled,
-            })))
+            it.status(
+                Ending::Own(proved(match it.action {
+                    Action::Cancel => Outcome::Rejected(keyturn_chain::Reason::Cancelled),
+                    _ => Outcome::Settled,
+                })),
+                false,
+            )
             .unwrap()
         };
         self.plan(text).unwrap().into_iter().map(status).collect()

@@ -12,15 +12,24 @@ fn a_message_is_the_same_however_it_is_written() {
         format!("<Envelope><AppHdr><CpyDplct>DUPL</CpyDplct></AppHdr>{body}</Envelope>"),
         body.replace('<', "<p:").replace("<p:/", "</p:").replace("xmlns", "xmlns:p"),
         edited("12.50", "\n 1<!-- 9 -->&#50;<![CDATA[.5]]>0 "),
-        edited("\"EUR\"", "'EUR' note='>'"),
-        edited("</CdtTrfTxInf>", &format!("{supplement}</CdtTrfTxInf>{supplement}")),
+        edited("\"EUR\"", "'EUR' xmlns:note='>'"),
+        edited("</CdtTrfTxInf>", &format!("</CdtTrfTxInf>{supplement}")),
+        edited("xsd:pacs", "xsd:sct:pacs"),
+        edited("urn:iso:std:iso:20022:tech:xsd:", "urn:swift:xsd:"),
+        edited("001.08\"", "001.08.ch.02\""),
     ];
     let wide = format!("\u{feff}{TRANSFER}").encode_utf16().flat_map(u16::to_le_bytes).collect();
     let [little, big] = [u16::to_le_bytes, u16::to_be_bytes]
         .map(|order| TRANSFER.encode_utf16().flat_map(order).collect());
-    let latin = TRANSFER.chars().map(|it| it as u8).collect();
-    for bytes in texts.map(String::into_bytes).into_iter().chain([wide, little, big, latin]) {
+    for bytes in texts.map(String::into_bytes).into_iter().chain([wide, little, big]) {
         assert_eq!(Message::parse(&bytes), Ok(plain.clone()));
+    }
+    // These say something else, and order the same.
+    let latin =
+        String::from_utf8_lossy(&Vec::from_iter(TRANSFER.chars().map(|it| it as u8))).into_owned();
+    for text in [latin, edited("</CdtTrfTxInf>", &format!("{supplement}</CdtTrfTxInf>"))] {
+        assert_eq!(Bank::usual().plan(&text).unwrap().len(), 1);
+        assert_eq!(Bank::usual().only(&text).action, Bank::usual().only(TRANSFER).action);
     }
 }
 
@@ -44,6 +53,11 @@ fn what_has_no_single_reading_or_passes_a_limit_is_refused() {
         (edited("TX-1", &"x".repeat(36)), "35 characters"),
         (edited("TX-1", "TX\u{fffd}"), "UTF-8"),
         (edited("pacs.008", "pacs.009"), "namespace"),
+        (edited("pacs.008.001.08", "sct:xpacs.008.001.08"), "namespace"),
+        (
+            edited("</GrpHdr>", &format!("<PmtTpInf>{}</PmtTpInf></GrpHdr>", "x".repeat(17_000))),
+            "16 KiB",
+        ),
         (edited("MSG-1", ""), "no MsgId"),
         (edited("CdtTrfTxInf", "cdtTrfTxInf"), "expected CdtTrfTxInf"),
         (edited("</Document>", "<FIToFICstmrCdtTrf/></Document>"), "one pacs.008"),

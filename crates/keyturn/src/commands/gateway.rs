@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use keyturn_chain::Height;
 use keyturn_client::{Client, Wallet};
-use keyturn_gateway::{Gateway, Messaging, Token, read_tls};
+use keyturn_gateway::{Gateway, Messaging, Secret, Token, read_tls};
 use keyturn_node::signals;
 use serde_json::json;
 
@@ -65,6 +65,11 @@ impl Args {
         let (source, search) = (&self.source, self.from.search(Height::GENESIS)?);
         let light = source.light(source.notice_logger())?;
         let holders = self.holders()?;
+        let secret = match (self.from.test_secret(&source.roots)?, self.from.wallet()) {
+            (Some(secret), _) => Secret::given(secret),
+            (None, Some(wallet)) => Secret::of_wallet(Wallet::open(wallet)?),
+            (None, None) => return Err(failure(BAD_INPUT, "name the account by its wallet")),
+        };
         block_on(async {
             let client = Client::start(light.clone());
             let teller = self.from.teller(&source.roots, &client, holders);
@@ -75,7 +80,7 @@ impl Args {
             };
             let asset = source.wait_for("its asset", &light, standing).await?;
             let messaging =
-                Messaging::new(asset, self.currency.as_deref(), self.directory.as_deref())
+                Messaging::new(asset, secret, self.currency.as_deref(), self.directory.as_deref())
                     .code(BAD_INPUT)?;
             let is_dated = async { Ok(light.is_dated(teller.account()).await?) };
             let is_dated = source.wait_for("its kind", &light, is_dated).await?;

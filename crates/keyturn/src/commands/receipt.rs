@@ -116,10 +116,9 @@ impl Get {
                 let ok = self.expected.judge(&subject, &self.source.roots)?;
                 return Ok(report_subject(&light, subject, out.as_ref()).await?.ok_if(ok));
             };
-            let references = [vec![text.reference()], light.former(text)].concat();
             let (id, search) = (sender.id(&self.source.roots)?, sender.search(self.since)?);
             match light
-                .outcomes(id, &references, &search)
+                .outcomes_as(id, text, &search)
                 .await
                 .map_err(keyturn_payments::Error::of_search)?
             {

@@ -49,13 +49,6 @@ impl Request<'_> {
         if purpose == Purpose::SignImplied && !forecast.has_open() {
             return Err(Error::Duplicate("another run has just made this very payment".into()));
         }
-        if let [only] = &payroll.rows[..]
-            && only.reference.is_quoted()
-            && forecast.has_open()
-        {
-            let name = (&only.reference, payroll.payments[0].details.created);
-            light.require_unquoted(sender, name, search).await?;
-        }
         let (earlier, account) = (forecast.ended(), &forecast.account);
         let open = (0..payroll.rows.len()).filter(|&place| forecast.fates[place].is_open());
         let line = |place: usize| Line::of(&payroll.rows[place], &payroll.payments[place]);

@@ -37,7 +37,7 @@ impl Document {
     ) -> Result<Paid> {
         self.check_new_holders(light).await?;
         let search = self.search(&transfers, light.genesis().window_blocks);
-        let payments = Payments { list: &[order], former: &[], search: Some(&search) };
+        let payments = Payments { list: &[order], former: &[], texts: &[], search: Some(&search) };
         let client = Client::start_briefly(light.clone());
         let paid = client.pay_signed(transfers, payments, |_, _| ()).await;
         Ok(paid.map_err(Error::of_search)?.remove(0))

@@ -54,7 +54,17 @@ impl Terms {
         mut legs: Vec<Part>,
     ) -> Result<Self> {
         legs.sort_by_key(|part| part.from == settler);
-        Self { kind: Kind::Terms, network, name: name.to_owned(), settler, legs }.checked(network)
+        let terms = Self { kind: Kind::Terms, network, name: name.to_owned(), settler, legs }
+            .checked(network)?;
+        // No client would make its holds.
+        let right = terms.holds().find_map(|(at, _)| terms.hold_reference(at).right_spelling());
+        match right {
+            Some(right) => Err(Error::BadInput(format!(
+                "the name gives a hold another spelling of {right}, which names an ISO 20022 \
+                 transaction; choose a name that is no BIC"
+            ))),
+            None => Ok(terms),
+        }
     }
 
     /// As [`Self::draw`], with the legs of a CSV file.

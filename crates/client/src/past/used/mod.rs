@@ -1,12 +1,12 @@
-//! The directory `used`: a fingerprint of each reference in a lasting account's verified statement, up
-//! to some block. So "unpaid" needs only the statement after that. It is a cache: without
-//! it, nodes are asked (journal/proving-unpaid.md).
+//! An account's index: fingerprints of the references in its verified statement, up to some block. So
+//! "unpaid" needs only the statement after that. It is a cache: without it, nodes are asked
+//! (journal/proving-unpaid.md).
 
 mod names;
 
 use std::collections::HashSet;
 use std::convert::Infallible;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -14,23 +14,22 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use keyturn_chain::{AccountId, Height, Reference, encode};
 use keyturn_crypto::Hash;
-use keyturn_files::{DirectoryLock, FileError, files};
+use keyturn_files::{DirectoryLock, files};
 use tokio::time::{Instant, sleep};
 
-pub(crate) use self::names::OpenNames;
 pub use self::names::UsedNames;
-use super::Sent;
+pub(crate) use self::names::{Currency, OpenNames, is_received};
 use super::run::{Item, Run, RunName};
 use crate::light::off_thread;
-use crate::log::Sender;
-use crate::{Error, Light, Result};
+use crate::{Light, Result};
 
+/// The directories of a lasting account's index, and of release 0.4.1's, which lacks what it has received.
+const LASTING: &str = "seen";
+const LASTING_OF_0_4: &str = "used";
 const MANIFEST: &str = "manifest";
 /// A look-up reads the entries of about this much time.
 const PERIOD: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(20);
-/// The most fingerprints that wait in memory.
-const MAX_UNWRITTEN: usize = 1 << 20;
 /// A merge holds up the index, so no run grows past this many.
 const MAX_MERGED: u64 = 1 << 26;
 
@@ -179,86 +178,58 @@ impl Index {
 }
 
 impl Light {
-    fn index(&self, account: AccountId) -> Option<Index> {
-        Some(Index(self.state_dir("used")?.join(account.to_string())))
+    fn index(&self, directory: &str, account: AccountId) -> Option<Index> {
+        Some(Index(self.state_dir(directory)?.join(account.to_string())))
     }
 
-    /// A mark up to which `account` has used none of `references` under protocol version 5, if this
-    /// machine has one. The caller must see that the statement goes on from there.
+    /// A mark up to which the lasting `account` has used none of `references` under protocol version 5,
+    /// if this machine has one. The caller must see that the statement goes on from there.
     pub(crate) async fn unused_up_to(
         &self,
         account: AccountId,
         references: &[Reference],
     ) -> Option<Bookmark> {
-        let index = self.index(account).filter(|it| it.0.join(MANIFEST).exists())?;
+        let wanted = Vec::from_iter(references.iter().map(|&it| Fingerprint::of(it)));
+        if let Some((mark, found)) = self.search_open_index(account, wanted).await {
+            return found.is_empty().then_some(mark);
+        }
+        let both = [LASTING, LASTING_OF_0_4].map(|directory| self.index(directory, account));
+        let kept =
+            Vec::from_iter(both.into_iter().flatten().filter(|it| it.0.join(MANIFEST).exists()));
+        if kept.is_empty() {
+            return None;
+        }
         let references = references.to_vec();
-        off_thread(move || {
+        let lacks = move |index: &Index| {
             index.lacks(&references).inspect_err(|it| index.discard_after(it)).ok()?
-        })
-        .await
+        };
+        off_thread(move || kept.iter().filter_map(lacks).max_by_key(|it| it.through)).await
     }
 
-    /// Follows a lasting account's statement for ever, and keeps eight bytes of each of its orders on
-    /// this machine. [`Self::lookup_as`] then proves "unpaid" without the older entries.
+    /// Follows an account's statement for ever, and keeps eight bytes of each of its entries on
+    /// this machine. [`Self::lookup_as`] then proves "unpaid" without the older entries, and a
+    /// [`Teller`](crate::Teller) asks no node for a name's other spellings.
     pub async fn index_references(
         &self,
         account: AccountId,
         on_step: impl Fn(Result<Height>),
     ) -> Infallible {
-        let (sender, index) = loop {
-            match (self.sender(account).await, self.index(account)) {
-                (Ok(Some(sender)), Some(index)) if sender.floor().is_none() => {
-                    break (sender, index);
-                }
-                (Ok(Some(_)), _) => std::future::pending().await,
-                _ => sleep(PAUSE_AFTER_FAILURE).await,
+        let (sender, read_at) = loop {
+            match (Instant::now(), self.sender(account).await) {
+                (asked, Ok(Some(sender))) => break (sender, asked),
+                _ => sleep(PERIOD).await,
             }
         };
+        let (index, is_dated) = (self.index_of(&sender), sender.floor().is_some());
         loop {
-            let reached = self.extend_index(&sender, &index).await;
-            let pause = if reached.is_ok() { PERIOD } else { PAUSE_AFTER_FAILURE };
+            let reached = match is_dated {
+                true => index.catch_up().await,
+                false => index.follow(&sender, read_at).await,
+            };
+            let pause = if reached.is_ok() || is_dated { PERIOD } else { PAUSE_AFTER_FAILURE };
             on_step(reached);
             sleep(pause).await;
         }
-    }
-
-    /// Gives the height that the index reaches.
-    async fn extend_index(&self, sender: &Sender, index: &Index) -> Result<Height> {
-        let dir: &Path = &index.0;
-        files::create_directory(dir, 0o700).map_err(FileError::at(dir))?;
-        let lock = DirectoryLock::try_lock(dir);
-        let (stored, runs) = index.manifest().ok().map(|it| (it.mark, it.runs)).unzip();
-        // Another copy of the gateway is at it.
-        let Ok(lock) = lock else { return Ok(stored.map(|it| it.through).unwrap_or_default()) };
-        let at_start =
-            Bookmark { through: sender.height, hash: sender.account.posting.entries_hash };
-        let mut mark = stored.or(sender.has_been_silent().then_some(at_start));
-        let (mut new, tip) = (Vec::new(), self.height());
-        while mark.is_none_or(|it| it.through < tip) && new.len() < MAX_UNWRITTEN {
-            let from = mark.map_or(sender.log_since, |it| it.through.next());
-            let (known, start) = (mark.map(|it| it.hash), Instant::now());
-            let page = self.statement_page_after(known, sender.id(), from, tip).await?;
-            if known.is_some_and(|hash| hash != page.opening_hash) {
-                index.discard();
-                return Err(Error::OtherCursor);
-            }
-            new.extend(
-                page.entries.iter().filter_map(Sent::of).map(|it| Fingerprint::of(it.reference)),
-            );
-            mark = Some(Bookmark { through: page.through, hash: page.closing_hash });
-            // Payments come first, here and at the node.
-            sleep(start.elapsed() / 2).await;
-        }
-        let (mark, own) = (mark.expect("a page was read"), index.clone());
-        if stored.is_none_or(|it| it.hash != mark.hash) {
-            let write = move || {
-                let _lock = lock;
-                own.extend(runs.unwrap_or_default(), new, mark)
-                    .inspect_err(|it| own.discard_after(it))
-            };
-            off_thread(write).await.map_err(FileError::at(dir))?;
-        }
-        Ok(mark.through)
     }
 }
 

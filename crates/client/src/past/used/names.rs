@@ -1,8 +1,11 @@
-//! The references that a dated account has paid under. The chain forgets each after a window, and would
-//! then pay a retry that has another `created` (journal/bugs/dated-retry-paid-twice.md).
+//! An index that a process keeps up to date.
 //!
-//! Each process follows the statement for itself, so none waits for another. The directory `names`
-//! spares the next one that reading, and keeps what nodes have pruned since.
+//! A dated account's has the references that it has paid under. The chain forgets each after a window,
+//! and would then pay a retry that has another `created` (journal/bugs/dated-retry-paid-twice.md). A
+//! lasting account's has all references of its statement.
+//!
+//! Each process follows the statement for itself, so none waits for another. The directory spares the
+//! next one that reading, and keeps what nodes have pruned since.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -11,12 +14,12 @@ use std::{fmt, io};
 
 use futures_util::future::join_all;
 use keyturn_api::CommitQuery;
-use keyturn_chain::{AccountId, Entry, Height, Outcome, Reason, Reference, encode};
+use keyturn_chain::{AccountId, AccountKind, Entry, Height, Outcome, Reason, Reference, encode};
 use keyturn_files::{DirectoryLock, FileError, files};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use super::{Bookmark, Fingerprint, Index};
+use super::{Bookmark, Fingerprint, Index, LASTING, LASTING_OF_0_4};
 use crate::light::off_thread;
 use crate::log::Sender;
 use crate::past::run::Run;
@@ -28,6 +31,16 @@ const MAX_UNSTORED: usize = 1 << 20;
 /// A client keeps the indexes of about this many accounts open.
 const MAX_OPEN: usize = 64;
 
+/// How new an index must be for a search.
+#[derive(Clone, Copy)]
+pub(crate) enum Currency {
+    /// It has every block that was committed before the search began.
+    Present,
+    /// It may miss the last quarter of a window, in which the chain itself refuses a dated reference.
+    Recent,
+    Through(Height),
+}
+
 /// Tells whether a dated account has already paid under a reference with another `created`.
 pub struct UsedNames {
     light: Light,
@@ -36,7 +49,7 @@ pub struct UsedNames {
     shared: Arc<Shared>,
 }
 
-/// What all of a client's calls know of its dated accounts.
+/// What all of a client's calls know of its accounts.
 #[derive(Default)]
 pub(crate) struct OpenNames(Mutex<HashMap<AccountId, Arc<Shared>>>);
 
@@ -47,9 +60,12 @@ impl fmt::Debug for OpenNames {
 }
 
 struct Shared {
+    kind: AccountKind,
     known: Mutex<Known>,
-    /// Held while the statement is read. It has the time of the last attempt to store.
-    reading: tokio::sync::Mutex<Option<Instant>>,
+    /// Held while the statement is read.
+    reading: tokio::sync::Mutex<()>,
+    /// Held while the directory is written, which no search waits for. It has the time of the last attempt.
+    storing: tokio::sync::Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -89,12 +105,29 @@ fn is_claim(Entry { details, outcome, .. }: &Entry) -> bool {
     is_marked && *outcome == Outcome::Rejected(Reason::ZeroAmount)
 }
 
-fn fingerprints(entries: &[Entry]) -> impl Iterator<Item = Fingerprint> {
-    entries.iter().filter(|it| it.role.is_senders()).flat_map(|entry| {
-        let is_taken = !entry.outcome.is_rejected() || is_claim(entry);
-        let taken = is_taken.then(|| Fingerprint::of(entry.reference));
-        taken.into_iter().chain([of_name(entry.reference, entry.details.created)])
-    })
+fn of_received(reference: Reference) -> Fingerprint {
+    Fingerprint::of_bytes(&encode(&(reference, "received")))
+}
+
+/// Whether another account has ordered it, and it was not rejected.
+pub(crate) fn is_received(entry: &Entry) -> bool {
+    !entry.role.is_senders() && !entry.outcome.is_rejected()
+}
+
+fn fingerprints(kind: AccountKind, entries: &[Entry]) -> impl Iterator<Item = Fingerprint> {
+    let of_entry = move |entry: &Entry| match (kind, entry.role.is_senders()) {
+        (AccountKind::Dated, true) => {
+            let is_taken = !entry.outcome.is_rejected() || is_claim(entry);
+            let taken = is_taken.then(|| Fingerprint::of(entry.reference));
+            [taken, Some(of_name(entry.reference, entry.details.created))]
+        }
+        (AccountKind::Dated, false) => [None, None],
+        (AccountKind::Lasting, true) => [Some(Fingerprint::of(entry.reference)), None],
+        (AccountKind::Lasting, false) => {
+            [is_received(entry).then(|| of_received(entry.reference)), None]
+        }
+    };
+    entries.iter().flat_map(of_entry).flatten()
 }
 
 /// Whether every node has pruned it. One that is down may still have it.
@@ -122,7 +155,40 @@ async fn first_kept<T, F: Future<Output = Result<T>>>(
 impl Light {
     /// The index of the dated `account`, which all clones of this client share.
     pub fn used_names(&self, account: AccountId) -> UsedNames {
-        let index = self.state_dir("names").map(|dir| Index(dir.join(account.to_string())));
+        self.open_index(account, AccountKind::Dated)
+    }
+
+    pub(crate) fn index_of(&self, sender: &Sender) -> UsedNames {
+        self.open_index(sender.id(), sender.account.standing.kind())
+    }
+
+    /// The mark of the lasting `account`'s index, and whether it has received under `reference` by then.
+    pub(crate) async fn received_up_to(
+        &self,
+        account: AccountId,
+        reference: Reference,
+    ) -> Option<(Bookmark, bool)> {
+        let (mark, found) = self.search_open_index(account, vec![of_received(reference)]).await?;
+        Some((mark, !found.is_empty()))
+    }
+
+    /// `None` unless this process has built an index of the lasting `account`. It reads no block.
+    pub(super) async fn search_open_index(
+        &self,
+        account: AccountId,
+        wanted: Vec<Fingerprint>,
+    ) -> Option<(Bookmark, HashSet<Fingerprint>)> {
+        let kind = self.open_names().0.lock().get(&account)?.kind;
+        let index = (kind == AccountKind::Lasting).then(|| self.open_index(account, kind));
+        index
+            .filter(UsedNames::is_built)?
+            .search(wanted, Currency::Through(Height::GENESIS))
+            .await
+            .ok()
+    }
+
+    fn open_index(&self, account: AccountId, kind: AccountKind) -> UsedNames {
+        let index = self.index(if kind == AccountKind::Dated { "names" } else { LASTING }, account);
         let mut open = self.open_names().0.lock();
         if open.len() >= MAX_OPEN && !open.contains_key(&account) {
             // Only stored runs hold files open.
@@ -132,7 +198,7 @@ impl Light {
             let stored = index.as_ref().and_then(|it| Stored::open(it).ok());
             let mark = stored.as_ref().map(|it| it.mark);
             let known = Mutex::new(Known { mark, stored, ..Known::default() });
-            Arc::new(Shared { known, reading: None.into() })
+            Arc::new(Shared { kind, known, reading: ().into(), storing: None.into() })
         });
         UsedNames { light: self.clone(), account, index, shared: shared.clone() }
     }
@@ -145,34 +211,86 @@ impl UsedNames {
     }
 
     /// For each reference and `created`: whether an order under that reference has taken effect, and
-    /// whether the one with that `created` has an outcome. It may miss the last quarter of a window, in
-    /// which the chain itself refuses the reference.
-    pub(crate) async fn uses(&self, names: &[(Reference, Option<u64>)]) -> Result<Vec<[bool; 2]>> {
-        let window = u32::try_from(self.light.genesis().window_blocks).unwrap_or(u32::MAX);
-        let (asked, slack) = (Instant::now(), self.light.block_time() * (window / 4));
-        let oldest = self.light.height().back((window / 4).into());
-        let is_current = |known: &Known| {
-            known.current_at.is_some_and(|at| at + slack >= asked)
-                && known.mark.is_some_and(|it| it.through >= oldest)
-        };
+    /// whether the one with that `created` has an outcome.
+    pub(crate) async fn uses(
+        &self,
+        names: &[(Reference, Option<u64>)],
+        currency: Currency,
+    ) -> Result<Vec<[bool; 2]>> {
         let prints =
             |&(reference, created)| [Fingerprint::of(reference), of_name(reference, created)];
         let wanted = Vec::from_iter(names.iter().map(prints));
-        let (mut found, stored) = loop {
-            if let Some(known) = Some(self.shared.known.lock()).filter(|it| is_current(it)) {
-                let recent = wanted.as_flattened().iter().filter(|it| known.recent.contains(it));
-                break (recent.copied().collect::<HashSet<_>>(), known.stored.clone());
+        let (_, found) = self.search(wanted.as_flattened().to_vec(), currency).await?;
+        Ok(wanted.iter().map(|both| both.map(|it| found.contains(&it))).collect())
+    }
+
+    /// One of `references` under which only orders with a `created` have had outcomes, of which one took
+    /// effect.
+    pub async fn taken_among(&self, references: &[Reference]) -> Result<Option<Reference>> {
+        let names = Vec::from_iter(references.iter().map(|&it| (it, None)));
+        let uses = self.uses(&names, Currency::Recent).await?;
+        Ok(references.iter().zip(uses).find(|it| it.1 == [true, false]).map(|it| *it.0))
+    }
+
+    /// Those of `references` that the log has. `None` unless it [is built](Self::is_built).
+    pub(crate) async fn lasting_among(
+        &self,
+        references: &[Reference],
+        currency: Currency,
+    ) -> Result<Option<HashSet<Reference>>> {
+        if !self.is_built() {
+            return Ok(None);
+        }
+        let print = |&reference: &Reference| match self.shared.kind {
+            AccountKind::Dated => of_name(reference, None),
+            AccountKind::Lasting => Fingerprint::of(reference),
+        };
+        let (_, found) = self.search(references.iter().map(print).collect(), currency).await?;
+        let is_found = |it: &&Reference| !found.is_empty() && found.contains(&print(it));
+        Ok(Some(references.iter().filter(is_found).copied().collect()))
+    }
+
+    /// Its mark, and those of `wanted` that it has. Searches that wait together share one reading.
+    async fn search(
+        &self,
+        wanted: Vec<Fingerprint>,
+        currency: Currency,
+    ) -> Result<(Bookmark, HashSet<Fingerprint>)> {
+        let window = u32::try_from(self.light.genesis().window_blocks).unwrap_or(u32::MAX);
+        let (asked, height) = (Instant::now(), self.light.height());
+        let (slack, oldest) = match currency {
+            Currency::Present => (Some(Duration::ZERO), Height::GENESIS),
+            Currency::Recent => {
+                (Some(self.light.block_time() * (window / 4)), height.back((window / 4).into()))
             }
-            let mut turn = self.shared.reading.lock().await;
-            if !is_current(&self.shared.known.lock()) {
-                Box::pin(self.read_on(&mut turn)).await?;
+            // A committee is known one block before it starts.
+            Currency::Through(end) => (None, end.min(height)),
+        };
+        let current_mark = |known: &Known| {
+            let is_new = |at: Instant| slack.is_none_or(|slack| at + slack >= asked);
+            known.mark.filter(|it| it.through >= oldest && known.current_at.is_some_and(is_new))
+        };
+        let (mark, mut found, stored) = loop {
+            if let known = self.shared.known.lock()
+                && let Some(mark) = current_mark(&known)
+            {
+                let recent = wanted.iter().filter(|it| known.recent.contains(it));
+                break (mark, recent.copied().collect::<HashSet<_>>(), known.stored.clone());
+            }
+            let turn = self.shared.reading.lock().await;
+            if current_mark(&self.shared.known.lock()).is_none() {
+                Box::pin(self.read_on(currency)).await?;
+                drop(turn);
+                if matches!(currency, Currency::Recent) {
+                    self.store_if_due().await;
+                }
             }
         };
         let search = move || {
             for run in stored.iter().flat_map(|it| it.runs.iter()) {
-                found.extend(Fingerprint::among(wanted.as_flattened(), run)?);
+                found.extend(Fingerprint::among(&wanted, run)?);
             }
-            Ok(wanted.iter().map(|both| both.map(|it| found.contains(&it))).collect())
+            Ok((mark, found))
         };
         off_thread(search).await.map_err(|error: io::Error| {
             if error.kind() == io::ErrorKind::InvalidData {
@@ -182,17 +300,28 @@ impl UsedNames {
         })
     }
 
-    /// Whether an order under `reference` has taken effect, while none with this `created` has an outcome.
-    pub async fn is_taken(&self, reference: Reference, created: Option<u64>) -> Result<bool> {
-        Ok(self.uses(&[(reference, created)]).await? == [[true, false]])
-    }
-
     /// Reads the statement up to the newest block, and gives that height.
     pub async fn catch_up(&self) -> Result<Height> {
-        let read = self.read_on(&mut *self.shared.reading.lock().await).await;
+        // Payments may wait behind this reading, once it is built.
+        let currency = if self.is_built() { Currency::Present } else { Currency::Recent };
+        let turn = self.shared.reading.lock().await;
+        let read = self.read_on(currency).await;
+        drop(turn);
         if read.is_err() {
-            self.store_if_due(&mut None).await;
+            self.store_now().await
+        } else {
+            self.store_if_due().await
         }
+        read
+    }
+
+    /// Brings a lasting account's index up to the newest verified block, and stores it. Unlike
+    /// [`Self::catch_up`] it asks for no newer one. `sender` was the account's state at `read_at`.
+    pub(super) async fn follow(&self, sender: &Sender, read_at: Instant) -> Result<Height> {
+        let turn = self.shared.reading.lock().await;
+        let read = self.read_to(sender, self.light.height(), read_at).await;
+        drop(turn);
+        self.store_now().await;
         read
     }
 
@@ -200,60 +329,126 @@ impl UsedNames {
     pub async fn keep(&self) -> Result<()> {
         if self.shared.known.lock().mark.is_some() {
             // In an outage, a reading may not end before the process does.
-            self.store_if_due(&mut None).await;
-            let mut stored_at = self.shared.reading.lock().await;
-            self.read_on(&mut stored_at).await?;
-            self.store_if_due(&mut None).await;
+            self.store_now().await;
+            let _turn = self.shared.reading.lock().await;
+            self.read_on(Currency::Recent).await?;
+            self.store_now().await;
         }
         Ok(())
     }
 
-    async fn read_on(&self, stored_at: &mut Option<Instant>) -> Result<Height> {
+    async fn read_on(&self, currency: Currency) -> Result<Height> {
         let began = Instant::now();
-        let (proof, header) = self.light.account_proof(self.account).await?;
-        let (tip, log_since) = (header.height, proof.state.log.map(|it| it.since));
-        let end = Bookmark { through: tip, hash: proof.account.posting.entries_hash };
-        let log_since = log_since.unwrap_or_default();
-        let sender = Sender { account: proof.account, height: tip, log_since };
+        let (proof, header) = match currency {
+            Currency::Recent => self.light.account_proof(self.account).await?,
+            _ => self.light.quick_account(self.account).await?,
+        };
+        let log_since = proof.state.log.map(|it| it.since).unwrap_or_default();
+        let sender = Sender { account: proof.account, height: header.height, log_since };
+        self.read_to(&sender, sender.height, began).await
+    }
+
+    /// Reads through the verified height `tip`, which was not below the newest block at `current_at`.
+    async fn read_to(&self, sender: &Sender, tip: Height, current_at: Instant) -> Result<Height> {
+        let is_dated = self.shared.kind == AccountKind::Dated;
+        let proved = Bookmark { through: sender.height, hash: sender.account.posting.entries_hash };
         loop {
-            let mark = {
+            let (mark, was_built) = {
                 let mut known = self.shared.known.lock();
-                let is_done = match known.mark {
-                    Some(mark) => mark.through >= tip || mark.hash == end.hash,
-                    None => !sender.may_have_ordered(self.light.genesis(), Height::GENESIS, tip),
+                let is_unchanged = match known.mark {
+                    Some(mark) => mark.through < proved.through && mark.hash == proved.hash,
+                    None if is_dated => {
+                        !sender.may_have_ordered(self.light.genesis(), Height::GENESIS, tip)
+                    }
+                    None => sender.account.posting.entries == 0,
                 };
-                if is_done {
-                    known.mark = known.mark.filter(|it| it.through >= tip).or(Some(end));
-                    (known.current_at, known.was_built) = (Some(began), true);
-                    break;
+                if is_unchanged {
+                    known.mark = Some(proved);
                 }
-                known.mark
+                if known.mark.is_some_and(|it| it.through >= tip) {
+                    known.current_at = known.current_at.max(Some(current_at));
+                    known.was_built = true;
+                    return Ok(tip);
+                }
+                (known.mark, known.was_built)
             };
-            let from = mark.map_or(Height::GENESIS, |it| it.through.next());
-            let hash = mark.map(|it| it.hash);
-            if mark.is_none() && self.jump_to_first_order(&sender, mark).await? {
-                continue;
+            let start = Instant::now();
+            match is_dated {
+                true => self.read_dated_page(sender, mark, proved).await?,
+                false => self.read_lasting_page(sender, mark, proved, tip).await?,
             }
-            let page = self.light.statement_page_after(hash, self.account, from, tip).await;
-            let is_pruned = mark.is_some() && page.as_ref().is_err_and(Error::is_pruned);
-            if is_pruned && self.jump_to_first_order(&sender, mark).await? {
-                continue;
+            if !was_built || self.shared.known.lock().recent.len() >= MAX_UNSTORED {
+                self.store_if_due().await;
             }
-            match page {
-                Ok(page) if hash.is_some_and(|it| it != page.opening_hash) => self.start_anew(),
-                Err(error) if is_gone(&error) => {
-                    let read = |from| self.light.statement_page(self.account, from, tip);
-                    let page = first_kept(from, tip, read).await?.map(|(_, page)| page);
-                    let last = page.as_ref().map_or(tip, |it| it.from.back(1));
-                    self.read_blocks(&sender, from, last).await?;
-                    self.take_in(mark, page, end);
-                }
-                page => self.take_in(mark, Some(page?), end),
+            if !was_built && !is_dated {
+                // No payment waits for this, so those come first, here and at the node.
+                sleep(start.elapsed() / 2).await;
             }
-            self.store_if_due(stored_at).await;
         }
-        self.store_if_due(stored_at).await;
-        Ok(tip)
+    }
+
+    /// It has no holes, since only its silence proves that a reference is unused.
+    async fn read_lasting_page(
+        &self,
+        sender: &Sender,
+        mark: Option<Bookmark>,
+        proved: Bookmark,
+        tip: Height,
+    ) -> Result<()> {
+        let from = mark.map_or(sender.log_since, |it| it.through.next());
+        let hash = mark.map(|it| it.hash);
+        match self.light.statement_page_after(hash, self.account, from, tip).await {
+            Ok(page) if hash.is_some_and(|it| it != page.opening_hash) => self.start_anew(),
+            // Only what it has received is lost.
+            Err(error)
+                if error.is_pruned() && from <= proved.through && sender.has_been_silent() =>
+            {
+                self.take_in(mark, None, proved)
+            }
+            Err(error) if error.is_pruned() => {
+                let old = self.light.index(LASTING_OF_0_4, self.account);
+                let old =
+                    old.and_then(|it| Stored::open(&it).ok()).filter(|it| it.mark.through >= from);
+                let mut known = self.shared.known.lock();
+                let Some(old) = old else {
+                    known.current_at = None;
+                    return Err(error);
+                };
+                *known = Known { mark: Some(old.mark), stored: Some(old), ..Known::default() };
+            }
+            page => self.take_in(mark, Some(page?), proved),
+        }
+        Ok(())
+    }
+
+    async fn read_dated_page(
+        &self,
+        sender: &Sender,
+        mark: Option<Bookmark>,
+        end: Bookmark,
+    ) -> Result<()> {
+        let (from, tip) = (mark.map_or(Height::GENESIS, |it| it.through.next()), end.through);
+        let hash = mark.map(|it| it.hash);
+        if mark.is_none() && self.jump_to_first_order(sender, mark).await? {
+            return Ok(());
+        }
+        let page = self.light.statement_page_after(hash, self.account, from, tip).await;
+        let is_pruned = mark.is_some() && page.as_ref().is_err_and(Error::is_pruned);
+        if is_pruned && self.jump_to_first_order(sender, mark).await? {
+            return Ok(());
+        }
+        match page {
+            Ok(page) if hash.is_some_and(|it| it != page.opening_hash) => self.start_anew(),
+            Err(error) if is_gone(&error) => {
+                let read = |from| self.light.statement_page(self.account, from, tip);
+                let page = first_kept(from, tip, read).await?.map(|(_, page)| page);
+                let last = page.as_ref().map_or(tip, |it| it.from.back(1));
+                self.read_blocks(sender, from, last).await?;
+                self.take_in(mark, page, end);
+            }
+            page => self.take_in(mark, Some(page?), end),
+        }
+        Ok(())
     }
 
     /// Goes on from the block of the first order after `mark`, if the floor shows which that is and a node
@@ -269,7 +464,7 @@ impl UsedNames {
         };
         let Some((_, posting)) = body.posting(&self.account) else { return Ok(false) };
         let entries = Entry::of_account(&self.account, through, &body);
-        self.shared.known.lock().recent.extend(fingerprints(&entries));
+        self.shared.known.lock().recent.extend(fingerprints(self.shared.kind, &entries));
         self.take_in(mark, None, Bookmark { through, hash: posting.entries_hash });
         Ok(true)
     }
@@ -290,7 +485,7 @@ impl UsedNames {
         while next <= last && may_have_ordered(next, last) {
             let body = blocks.next().await?.1.expect("it was asked for");
             let entries = Entry::of_account(&self.account, next, &body);
-            self.shared.known.lock().recent.extend(fingerprints(&entries));
+            self.shared.known.lock().recent.extend(fingerprints(self.shared.kind, &entries));
             self.light.notify(Notice::Statement { through: next, to: sender.height });
             next = next.next();
         }
@@ -323,7 +518,8 @@ impl UsedNames {
 
     /// Moves on from the mark `before`, to the end of `page` or else to `end`.
     fn take_in(&self, before: Option<Bookmark>, page: Option<Statement>, end: Bookmark) {
-        let new = Vec::from_iter(page.iter().flat_map(|it| fingerprints(&it.entries)));
+        let new =
+            Vec::from_iter(page.iter().flat_map(|it| fingerprints(self.shared.kind, &it.entries)));
         let reached =
             page.map_or(end, |it| Bookmark { through: it.through, hash: it.closing_hash });
         let mut known = self.shared.known.lock();
@@ -334,29 +530,42 @@ impl UsedNames {
         }
     }
 
-    /// What cannot be stored now stays in memory.
-    async fn store_if_due(&self, stored_at: &mut Option<Instant>) {
+    async fn store_if_due(&self) {
+        if let Ok(mut stored_at) = self.shared.storing.try_lock() {
+            let is_full = self.shared.known.lock().recent.len() >= MAX_UNSTORED;
+            let pause = STORE_PERIOD / if is_full { 10 } else { 1 };
+            if stored_at.is_none_or(|at| at.elapsed() >= pause) {
+                self.store(&mut stored_at).await;
+            }
+        }
+    }
+
+    async fn store_now(&self) {
+        self.store(&mut *self.shared.storing.lock().await).await;
+    }
+
+    /// What cannot be stored now stays in memory. The statement may be read on meanwhile.
+    async fn store(&self, stored_at: &mut Option<Instant>) {
         let (index, base, new, mark) = {
             let known = self.shared.known.lock();
             let (Some(index), Some(mark)) = (self.index.clone(), known.mark) else { return };
-            let base = known.stored.as_ref().map(|it| it.mark);
-            let pause = STORE_PERIOD / if known.recent.len() < MAX_UNSTORED { 1 } else { 10 };
-            if base.is_some_and(|it| it.hash == mark.hash)
-                || stored_at.is_some_and(|at| at.elapsed() < pause)
-            {
+            if known.stored.as_ref().is_some_and(|it| it.mark.hash == mark.hash) {
                 return;
             }
             (index, known.stored.clone(), Vec::from_iter(known.recent.iter().copied()), mark)
         };
-        let count = new.len();
+        let (before, written) = (base.as_ref().map(|it| it.mark), new.clone());
         let stored = off_thread(move || store(&index, base, new, mark)).await;
         *stored_at = Some(Instant::now());
         let mut known = self.shared.known.lock();
-        if let (Ok(stored), true) =
-            (stored, known.mark == Some(mark) && known.recent.len() == count)
-        {
-            (known.mark, known.stored, known.recent) =
-                (Some(stored.mark), Some(stored), HashSet::new());
+        // It may have started anew meanwhile.
+        let goes_on = known.stored.as_ref().map(|it| it.mark) == before
+            && known.mark.is_some_and(|it| it.through >= mark.through);
+        if let (Ok(stored), true) = (stored, goes_on) {
+            written.iter().for_each(|it| _ = known.recent.remove(it));
+            known.mark =
+                known.mark.filter(|it| it.through > stored.mark.through).or(Some(stored.mark));
+            known.stored = Some(stored);
         }
     }
 

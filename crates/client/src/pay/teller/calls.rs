@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use keyturn_chain::Reference;
 use tokio::sync::oneshot;
 
-use crate::{Error, Paid, Payment, Result};
+use crate::{Error, Paid, Payment, ReferenceText, Result};
 
 /// About three seconds of 10,000 payments a second.
 const MAX_CALLS: usize = 32_768;
@@ -27,10 +27,7 @@ pub struct Counts {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) struct Job {
     pub payment: Payment,
-    /// The other references that it may have been made under.
-    pub former: Vec<Reference>,
-    /// The one of those that the log may have.
-    pub quoted: Option<Reference>,
+    pub name: Naming,
     /// Whether its caller means it to have no `created`, even in a dated account.
     pub is_lasting: bool,
     /// Whether it may share an atomic bulk, which another member can make fail.
@@ -38,12 +35,25 @@ pub(super) struct Job {
     pub deadline: Option<u64>,
 }
 
+/// What a payment's name says beside its reference.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(super) struct Naming {
+    /// The other references that it may have been made under.
+    pub former: Vec<Reference>,
+    /// Those of them that spell a transaction's name, and the one in quotes. The log may have these.
+    pub spellings: Vec<Reference>,
+    pub quoted: Option<Reference>,
+    /// Its text, if that is special.
+    pub text: Option<ReferenceText>,
+    /// Whether only its own reference can give it an outcome.
+    pub is_transaction: bool,
+}
+
 impl Job {
     pub fn new(payment: Payment) -> Self {
         Self {
             payment,
-            former: Vec::new(),
-            quoted: None,
+            name: Naming::default(),
             is_lasting: false,
             may_join: false,
             deadline: None,
@@ -113,8 +123,18 @@ impl Calls {
     /// the chain can tell them of a conflict.
     pub fn answer(&mut self, payment: &Payment, mut result: Result<Paid>) {
         let mut calls = self.open.remove(&payment.reference).expect("it is under way");
-        for Call { number, reply, .. } in calls.extract_if(.., |call| call.job.payment == *payment)
-        {
+        // A refusal may be due to the name of the call that was sent, which another need not share.
+        let refused = matches!(
+            result,
+            Ok(Paid::Refused(Error::Misspelt { .. } | Error::Respelt { .. } | Error::Claimed))
+        );
+        let name = calls
+            .iter()
+            .find(|it| refused && it.job.payment == *payment)
+            .map(|it| it.job.name.clone());
+        let is_same =
+            |job: &Job| job.payment == *payment && name.as_ref().is_none_or(|it| *it == job.name);
+        for Call { number, reply, .. } in calls.extract_if(.., |call| is_same(&call.job)) {
             let is_wanted = !reply.is_closed();
             self.answers.insert(number, Box::new((reply, result.clone())));
             if let (true, Ok(Paid::Now(record))) = (is_wanted, &result) {

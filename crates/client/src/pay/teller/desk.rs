@@ -12,15 +12,19 @@ use tokio::sync::{Mutex as Turn, Notify, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::calls::{Calls, Counts, Job};
+use super::calls::{Calls, Counts, Job, Naming};
 use super::pace::Pace;
 use crate::fate::Proof;
 use crate::log::Sender;
 use crate::past::Sieve;
 use crate::pay::logged::require_fit;
+use crate::pay::spellings::Logged;
 use crate::pay::tally::{Grouping, Tally, Unused};
 use crate::pay::turn::Slot;
-use crate::{Client, Error, Fate, Light, Paid, Payer, Payment, Payments, Result, Search, Wallet};
+use crate::{
+    Client, Error, Fate, Light, Paid, Payer, Payment, Payments, ReferenceText, Result, Search,
+    Wallet,
+};
 
 /// How often a bulk with no answer checks that someone still waits for it.
 const WANTED_PERIOD: Duration = Duration::from_secs(1);
@@ -48,11 +52,38 @@ pub(super) struct Desk {
     start: Instant,
 }
 
+/// The [`Naming`] of each payment of a list, by their places.
+#[derive(Default)]
+pub(super) struct Names {
+    former: Vec<(Reference, u32)>,
+    logged: Logged,
+    texts: Vec<(ReferenceText, u32)>,
+    transactions: Vec<bool>,
+}
+
+impl Names {
+    pub fn of(names: impl IntoIterator<Item = Naming>) -> Self {
+        let mut all = Self::default();
+        for (name, place) in names.into_iter().zip(0..) {
+            all.former.extend(name.former.into_iter().map(|it| (it, place)));
+            all.logged.live.extend(name.spellings.into_iter().map(|it| (it, place)));
+            all.logged.quoted.extend(name.quoted.map(|it| (it, place)));
+            all.texts.extend(name.text.map(|it| (it, place)));
+            all.transactions.push(name.is_transaction);
+        }
+        all
+    }
+
+    fn payments<'a>(&'a self, list: &'a [Payment], search: &'a Search) -> Payments<'a> {
+        Payments { list, former: &self.former, texts: &self.texts, search: Some(search) }
+    }
+}
+
 /// Payments that are under way together.
 struct Bulk<'a> {
     desk: &'a Desk,
     payments: Payments<'a>,
-    quoted: Vec<(Reference, u32)>,
+    names: &'a Names,
     deadlines: Vec<Option<u64>>,
     /// Which of them have had no answer.
     is_open: Mutex<Vec<bool>>,
@@ -194,14 +225,15 @@ impl Desk {
     }
 
     /// Whether `job` may take a search, or be refused: it may repeat an order from before version 5, lie
-    /// below the floor, or be dated too far ahead.
+    /// below the floor, be dated too far ahead, or be misspelt.
     fn is_unusual(
         &self,
-        Job { payment, former, .. }: &Job,
+        Job { payment, name, .. }: &Job,
         usual: &RangeInclusive<Duration>,
     ) -> bool {
-        let mut references = former.iter().chain([&payment.reference]);
+        let mut references = name.former.iter().chain([&payment.reference]);
         payment.details.created.is_some_and(|it| !usual.contains(&Duration::from_millis(it)))
+            || name.text.as_ref().is_some_and(|text| text.right_spelling().is_some())
             || self.sieve.get().is_some_and(|sieve| references.any(|&it| sieve.may_have(it)))
     }
 
@@ -252,17 +284,14 @@ impl Desk {
         if jobs.is_empty() {
             return;
         }
-        let quoted = jobs.iter().zip(0..).filter_map(|(job, at)| Some((job.quoted?, at))).collect();
         let deadlines = jobs.iter().map(|job| job.deadline).collect();
-        let (mut list, mut former) = (Vec::new(), Vec::new());
-        for (place, Job { payment, former: spellings, .. }) in (0..).zip(jobs) {
-            list.push(payment);
-            former.extend(spellings.into_iter().map(|reference| (reference, place)));
-        }
+        let (list, names): (Vec<_>, Vec<_>) =
+            jobs.into_iter().map(|it| (it.payment, it.name)).unzip();
+        let names = &Names::of(names);
         let bulk = Bulk {
             desk: self,
-            payments: Payments { list: &list, former: &former, search: Some(&self.search) },
-            quoted,
+            payments: names.payments(&list, &self.search),
+            names,
             deadlines,
             is_open: Mutex::new(vec![true; list.len()]),
             grouping,
@@ -276,12 +305,7 @@ impl Desk {
         }
     }
 
-    pub async fn pay_atomically(
-        &self,
-        list: &[Payment],
-        former: &[(Reference, u32)],
-        quoted: &[(Reference, u32)],
-    ) -> Result<Vec<Paid>> {
+    pub async fn pay_atomically(&self, list: &[Payment], names: Names) -> Result<Vec<Paid>> {
         if !self.light().has_log_now().await? {
             return Err(Error::Unfit(
                 "an atomic bulk needs protocol version 5, which is not in force",
@@ -290,11 +314,11 @@ impl Desk {
         if list.len() > Order::MAX_MEMBERS {
             return Err(Error::Unfit("only up to 256 payments can settle as one"));
         }
-        let payments = Payments { list, former, search: Some(&self.search) };
+        let payments = names.payments(list, &self.search);
         let mut tally = Tally::new(self.light(), self.account, payments);
         tally.grouping = Grouping::Whole;
         let unused = tally.search_all(None, &mut |_, _| ()).await?;
-        Box::pin(tally.look_up_quoted(quoted, &mut |_, _| ())).await?;
+        Box::pin(tally.look_up_spellings(&names.logged, &mut |_, _| ())).await?;
         let searched = tally.results.clone();
         tally.look_up_logged(Proof::Unneeded, &mut |_, _| ()).await?;
         if tally.results.contains(&None) {
@@ -371,12 +395,12 @@ impl Bulk<'_> {
         let height = sender.is_some().then(|| client.light().height());
         (tally.state, tally.is_fit) = (sender, is_fit);
         (tally.grouping, tally.is_shared) = (self.grouping, true);
-        tally.deadlines = &self.deadlines;
+        (tally.deadlines, tally.transactions) = (&self.deadlines, &self.names.transactions);
         let unused = match self.desk.sieve.get().and_then(|sieve| tally.sift(sieve)) {
             Some(unused) => unused,
             None => tally.search_all(height, &mut on_result).await?,
         };
-        Box::pin(tally.look_up_quoted(&self.quoted, &mut on_result)).await?;
+        Box::pin(tally.look_up_spellings(&self.names.logged, &mut on_result)).await?;
         self.desk.sign_and_send(&mut tally, unused, &mut on_result).await?;
         let results = tally.results.into_iter().flatten().enumerate();
         results.for_each(|(place, paid)| self.answer(place, Ok(paid)));

@@ -9,6 +9,7 @@ mod pace;
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
+use itertools::Itertools;
 use keyturn_api::ErrorCode;
 use keyturn_chain::{
     AccountId, AccountKind, Action, Details, Hold, Memo, Outcome, Reason, Reference,
@@ -17,8 +18,8 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 pub use self::calls::Counts;
-use self::calls::Job;
-use self::desk::Desk;
+use self::calls::{Job, Naming};
+use self::desk::{Desk, Names};
 use crate::payer::Signatories;
 use crate::{Client, Drawn, Light, Paid, Payer, Payment, ReferenceText, Result, Wallet};
 
@@ -32,6 +33,19 @@ pub struct Teller(Arc<Running>);
 struct Running {
     desk: Arc<Desk>,
     _task: JoinSet<()>,
+}
+
+/// What an ISO 20022 transaction orders. It has no `created`, in a dated account too.
+#[derive(Debug, Clone)]
+pub struct Transaction<'a> {
+    /// Its name, in the right spelling.
+    pub text: &'a ReferenceText,
+    /// The references of that name's other spellings, but for one that it has claimed.
+    pub spellings: &'a [Reference],
+    pub action: Action,
+    pub memo: Memo,
+    /// In milliseconds since 1970.
+    pub deadline: Option<u64>,
 }
 
 /// The tellers that calls of [`Client::pay`] share while any of them waits.
@@ -81,33 +95,27 @@ impl Teller {
         action: Action,
         memo: Memo,
     ) -> Result<Paid> {
-        self.pay_lasting_by(None, reference, action, memo).await
-    }
-
-    /// As [`Self::pay_lasting`]. Nothing is sent after `deadline`, in milliseconds since 1970, and each
-    /// order expires by then unless blocks come late. It is then refused with [`Late`](crate::Error::Late).
-    pub async fn pay_lasting_by(
-        &self,
-        deadline: Option<u64>,
-        reference: Reference,
-        action: Action,
-        memo: Memo,
-    ) -> Result<Paid> {
         let payment = Payment { reference, action, details: Details { created: None, memo } };
-        self.call(Job { is_lasting: true, deadline, ..Job::new(payment) }).await
+        self.call(Job { is_lasting: true, ..Job::new(payment) }).await
     }
 
-    /// As [`Self::pay`], for a payment whose reference is that of `text`. It also finds a payment from
-    /// before protocol version 5 under a [former spelling](Light::former), and one that
-    /// release 0.4.0 has paid under `text` in quotes.
+    /// As [`Self::pay_lasting`]. Nothing is sent after the deadline, and each order expires by then unless
+    /// blocks come late. It is then refused with [`Late`](crate::Error::Late). An order under another
+    /// spelling has it refused with [`Respelt`](crate::Error::Respelt).
+    pub async fn pay_transaction(&self, transaction: Transaction<'_>) -> Result<Paid> {
+        let Transaction { text, spellings, action, memo, deadline } = transaction;
+        let details = Details { created: None, memo };
+        let job = Job::new(Payment { reference: text.reference(), action, details });
+        let name =
+            Naming { text: None, is_transaction: true, ..self.naming(text, spellings.to_vec()) };
+        self.call(Job { name, is_lasting: true, deadline, ..job }).await
+    }
+
+    /// As [`Self::pay`], for a payment whose reference is that of `text`. It also finds a payment under a
+    /// [former spelling](Light::former), and refuses an unpaid one whose text is misspelt.
     pub async fn pay_as(&self, payment: Payment, text: &ReferenceText) -> Result<Paid> {
-        self.require_unquoted(&payment, text).await?;
-        self.call(Job {
-            former: self.former(text),
-            quoted: self.light().quoted(text),
-            ..Job::new(payment)
-        })
-        .await
+        let name = self.naming(text, text.other_spellings());
+        self.call(Job { name, ..Job::new(payment) }).await
     }
 
     /// Sends `payments` as one atomic bulk of their own, unless they have had their outcome. They must
@@ -122,26 +130,18 @@ impl Teller {
         payments: &[Payment],
         texts: &[&ReferenceText],
     ) -> Result<Vec<Paid>> {
-        let (mut former, mut quoted) = (Vec::new(), Vec::new());
-        for (place, text) in (0..).zip(texts) {
-            self.require_unquoted(&payments[place as usize], text).await?;
-            former.extend(self.former(text).into_iter().map(|reference| (reference, place)));
-            quoted.extend(self.light().quoted(text).map(|reference| (reference, place)));
-        }
-        self.0.desk.pay_atomically(payments, &former, &quoted).await
+        let names = texts.iter().map(|text| self.naming(text, text.other_spellings()));
+        self.0.desk.pay_atomically(payments, Names::of(names)).await
     }
 
-    async fn require_unquoted(&self, payment: &Payment, text: &ReferenceText) -> Result<()> {
-        let name = (text, payment.details.created);
-        self.light().require_unquoted(self.account(), name, &self.0.desk.search).await
-    }
-
-    fn former(&self, text: &ReferenceText) -> Vec<Reference> {
+    fn naming(&self, text: &ReferenceText, spellings: Vec<Reference>) -> Naming {
+        let quoted = self.light().quoted(text);
+        let mut former = Vec::from_iter(spellings.iter().copied().chain(quoted));
         if self.0.desk.may_have_earlier_orders() {
-            self.light().former(text)
-        } else {
-            Vec::from_iter(self.light().quoted(text))
+            former = former.into_iter().chain(self.light().former(text)).unique().collect();
         }
+        let text = text.is_special().then(|| text.clone());
+        Naming { former, spellings, quoted, text, is_transaction: false }
     }
 
     /// Tries to accept `hold`, which is for this account. Acceptances that come at about the same time

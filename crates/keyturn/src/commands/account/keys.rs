@@ -220,7 +220,7 @@ fn add_keys(store: &dyn KeyStore, wallet: &Path, suite: Suite) -> Result<Signer>
 async fn send(light: &Light, wallet: &Wallet, signer: &Signer, change: Payment) -> Result<Report> {
     let client = Client::start_briefly(light.clone());
     let (list, search) = (std::slice::from_ref(&change), wallet.search(Default::default()));
-    let payments = Payments { list, former: &[], search: Some(&search) };
+    let payments = Payments { list, former: &[], texts: &[], search: Some(&search) };
     let send = async {
         loop {
             let height = light.height();

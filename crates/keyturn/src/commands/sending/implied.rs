@@ -36,7 +36,7 @@ pub async fn unused(
     for failures in 0..MOST_FAILURES {
         let reference = reference(action, details, failures);
         let list = &[Payment { reference, action: action.clone(), details: details.clone() }];
-        let payments = Payments { list, former: &[], search: Some(search) };
+        let payments = Payments { list, former: &[], texts: &[], search: Some(search) };
         let attempts = light.attempts_before_signing(sender, payments).await;
         let Some(paid) = attempts.map(|it| it.fates[0].paid()).transpose() else {
             return Ok(reference);

@@ -72,9 +72,6 @@ impl Sending {
                 let payment =
                     Payment { reference, action: action.clone(), details: details.clone() };
                 next.require_fit(&payment).await?;
-                if let Some(text) = named {
-                    next.require_unquoted(text, &payment).await?;
-                }
                 let running = notes.map(|it| it.begin(reference)).transpose()?;
                 in_doubt = Some(reference);
 
@@ -83,7 +80,7 @@ impl Sending {
                     progress(format_args!("sending with --reference {reference}"));
                 }
                 let paid = match named {
-                    Some(text) => next.send(payment, &light.former(text), None).await,
+                    Some(text) => next.send_as(payment, text).await,
                     None if is_implied => next.send(payment, &[], None).await,
                     None => next.send_new_with(drawn, payment.action, payment.details).await,
                 };

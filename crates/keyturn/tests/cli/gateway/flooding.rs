@@ -17,7 +17,7 @@ const MOST_MEMORY: u64 = 2 << 30;
 /// The most transactions that a message may have, in the fewest bytes. Each pays `BBBBFRPP` one cent.
 fn densest_message(name: &str) -> String {
     let agent = |role| format!("<{role}><FinInstnId><BIC>BBBBFRPP</BIC></FinInstnId></{role}>");
-    let agents = agent("DbtrAgt") + &agent("CdtrAgt");
+    let agents = format!("<Dbtr/>{}{}<Cdtr/>", agent("DbtrAgt"), agent("CdtrAgt"));
     let transactions = String::from_iter((0..10_000).map(|number| {
         let amount = r#"<IntrBkSttlmAmt Ccy="EUR">.01</IntrBkSttlmAmt>"#;
         format!(

@@ -10,11 +10,12 @@ use keyturn_payments::period::now_ms;
 use reqwest::Method;
 use serde_json::Value;
 
+use super::spellings::hashed;
 use super::{Gateway, ok, orders, refused, send, with};
 use crate::operators::{activation, api, pass};
 use crate::paying::short_window;
 use crate::relay::{Fault, LOG, Relay};
-use crate::support::{Sandbox, ask, quick, until, version_4, wait_blocks};
+use crate::support::{Sandbox, ask, at_version, quick, until, version_4, wait_blocks};
 use crate::wallets::sent_record::prune;
 use crate::wallets::{balance, with_bank};
 
@@ -24,6 +25,7 @@ const TRANSFER: &str = include_str!("../../../../iso20022/tests/iso20022/transfe
 pub fn start(sandbox: &Sandbox, agent: &str, to: &str) -> Gateway {
     let id = sandbox.ok(&format!("account show {to}"))["id"].take();
     std::fs::write(sandbox.path("agents.csv"), format!("agent,account\n{agent},{id}\n")).unwrap();
+    sandbox.ok("member key --from bank --no-publish");
     Gateway::start(sandbox, "--from bank --currency EUR --directory agents.csv")
 }
 
@@ -55,7 +57,7 @@ pub fn statuses(gateway: &Gateway, text: &str) -> String {
 
 /// The outcome of the payment that keeps a transaction of `text` from having a status.
 #[track_caller]
-fn met(gateway: &Gateway, text: &str) -> Value {
+pub fn met(gateway: &Gateway, text: &str) -> Value {
     refused(409, "conflict", post(gateway, text))["first"]["outcome"].take()
 }
 
@@ -77,7 +79,7 @@ fn each_transaction_is_paid_once_or_rejected_and_the_statement_books_those_that_
     let request = gateway.request(Method::GET, "/v1/statement").header("Accept", "application/xml");
     let statement = ok(send(request));
     assert_eq!(
-        texts(&statement, &[r#"Amt Ccy="EUR""#, "CdtDbtInd", "Ustrd"]).split(" #").next(),
+        texts(&statement, &[r#"Amt Ccy="EUR""#, "CdtDbtInd", "Ustrd"]).split(" ~").next(),
         Some("0.00 CRDT 8.75 CRDT 10.00 CRDT 1.25 DBIT EUR 1.25 BBBBFRPPXXX")
     );
 }
@@ -222,7 +224,7 @@ fn a_transaction_is_one_payment_however_its_member_id_is_spelled() {
     let paid = gateway.read("/v1/payments/alder%2FTX-1");
     let again = refused(409, "conflict", gateway.pay(&order("alder/TX-1", 100)));
     assert_eq!(again["first"]["id"], paid["id"]);
-    assert_eq!(statuses(&gateway, &text.replace("INV-1", "INV-2")), "RJCT AM05");
+    assert_eq!(met(&gateway, &text.replace("INV-1", "INV-2")), "settled");
 
     ok(gateway.pay(&order("alder/TX-2", 100)));
     assert_eq!(met(&gateway, &text.replace("TX-1", "TX-2")), "settled");
@@ -258,12 +260,12 @@ fn a_dated_retry_with_another_time_or_route_never_pays_at_any_copy() {
 #[test]
 fn a_dated_payment_under_the_messages_own_spelling_is_paid_once() {
     let (sandbox, net, gateway, time) = with_dated_bank();
-    let order = with(&orders(&sandbox)("AAAADEFF/TX-1", 100), "created", time);
+    let order = with(&orders(&sandbox)(&hashed("AAAADEFF/TX-1"), 100), "created", time);
     let paid = ok(gateway.pay(&order));
     wait_blocks(&net, 0, 45);
     let text = message(&[(1, "1")]).replace("3f2b8c1e-7a45-4d09-9b6e-000000000001", "");
     refused(409, "reused", post(&gateway, &text));
-    assert_eq!(ok(gateway.pay(&order))["id"], paid["id"]);
+    assert_eq!(ok(gateway.pay(&with(&order, "reference", "AAAADEFF/TX-1")))["id"], paid["id"]);
 }
 
 #[test]
@@ -288,7 +290,7 @@ fn a_statement_with_no_end_is_open() {
 fn a_resend_with_the_long_bic_meets_the_payment_that_the_short_one_met() {
     let (sandbox, _net) = with_bank(&quick(1));
     let gateway = start(&sandbox, "BBBBFRPP", "test:1");
-    ok(gateway.pay(&orders(&sandbox)("AAAADEFF/TX-1", 100)));
+    ok(gateway.pay(&orders(&sandbox)(&hashed("AAAADEFF/TX-1"), 100)));
     let text =
         message(&[(1, "1")]).replace("<UETR>3f2b8c1e-7a45-4d09-9b6e-000000000001</UETR>", "");
     for bic in ["AAAADEFF", "AAAADEFFXXX"] {
@@ -311,9 +313,10 @@ fn a_message_with_a_reused_reference_sends_none_of_its_transactions() {
 fn a_transaction_meets_a_payment_under_its_short_bic_that_is_under_way() {
     let (sandbox, _net) = with_bank(&quick(1));
     let gateway = start(&sandbox, "BBBBFRPP", "test:1");
-    sandbox.ok(
-        "transfer --from bank --to test:1 --amount 100 --reference AAAADEFF/TX-1 --draft draft",
-    );
+    let short = hashed("AAAADEFF/TX-1");
+    sandbox.ok(&format!(
+        "transfer --from bank --to test:1 --amount 100 --reference {short} --draft draft"
+    ));
     sandbox.ok("payment sign draft --from bank --out draft");
     let text =
         message(&[(1, "1")]).replace("<UETR>3f2b8c1e-7a45-4d09-9b6e-000000000001</UETR>", "");
@@ -323,24 +326,28 @@ fn a_transaction_meets_a_payment_under_its_short_bic_that_is_under_way() {
 }
 
 #[test]
-fn a_transaction_under_the_reference_of_a_hold_has_the_status_of_its_end() {
+fn a_transaction_under_the_reference_of_a_hold_is_rejected_only_once_that_has_ended_unpaid() {
     let (sandbox, _net) = with_bank(&quick(1));
     let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
     let uetr = "3f2b8c1e-7a45-4d09-9b6e-000000000001";
     let by_id = message(&[(1, "1")]).replace(uetr, "");
     for (name, text, end, status) in [
-        (uetr, message(&[(1, "1")]), "accept", "ACSC"),
-        ("AAAADEFFXXX/TX-1", by_id.clone(), "accept", "ACSC"),
-        ("AAAADEFFXXX/TX-2", by_id.replace("TX-1", "TX-2"), "decline", "RJCT AM05"),
+        (uetr, message(&[(1, "1")]), "accept", None),
+        ("AAAADEFFXXX/TX-1", by_id.clone(), "accept", None),
+        ("AAAADEFFXXX/TX-2", by_id.replace("TX-1", "TX-2"), "decline", Some("RJCT AM05")),
     ] {
         let hold = ok(gateway.pay(&with(&order(name, 100), "hold", 600)))["id"].take();
         assert_eq!(met(&gateway, &text), "held");
         assert_eq!(statuses(&gateway, &text.replace(">1</Intr", ">2</Intr")), "RJCT AM05");
         sandbox.ok(&format!("hold {end} {} --from test:1", hold.as_str().unwrap()));
-        assert_eq!(statuses(&gateway, &text), status);
+        match status {
+            Some(status) => assert_eq!(statuses(&gateway, &text), status),
+            None => assert_eq!(met(&gateway, &text), "settled"),
+        }
     }
     let text = by_id.replace("TX-1", "TX-3");
-    let hold = ok(gateway.pay(&with(&order("AAAADEFF/TX-3", 100), "hold", 600)))["id"].take();
+    let hold =
+        ok(gateway.pay(&with(&order(&hashed("AAAADEFF/TX-3"), 100), "hold", 600)))["id"].take();
     assert_eq!(met(&gateway, &text), "held");
     sandbox.ok(&format!("hold accept {} --from test:1", hold.as_str().unwrap()));
     assert_eq!(met(&gateway, &text), "settled");
@@ -444,7 +451,7 @@ fn known_limit_a_transaction_whose_deadline_passes_in_a_halt_is_rejected() {
 }
 
 /// A transaction whose only name is `AAAADEFF/TX-1`.
-fn by_txid() -> String {
+pub fn by_txid() -> String {
     message(&[(1, "1")]).replace("3f2b8c1e-7a45-4d09-9b6e-000000000001", "")
 }
 
@@ -457,7 +464,7 @@ fn a_retry_in_json_at_another_copy_does_not_pay_beside_a_waiting_transaction() {
     let first = std::thread::scope(|scope| {
         let caller = scope.spawn(|| met(&gateway, &by_txid()));
         until("it is signed", || !slow.requests("/v1/transfers").is_empty());
-        ok(other.pay(&order("AAAADEFF/TX-1", 100)));
+        ok(other.pay(&order(&hashed("AAAADEFF/TX-1"), 100)));
         is_busy.store(false, Ordering::Relaxed);
         caller.join().unwrap()
     });
@@ -476,8 +483,11 @@ fn a_claim_never_passes_for_the_outcome_of_its_transaction() {
 
     let hiding = Relay::new(api(&net, 0), LOG, Fault::empty_log());
     let blind = Gateway::start(&sandbox, &format!("--from bank --node {}", hiding.url));
-    refused(503, "undecided", blind.pay(&retry));
-    assert_eq!(balance(&sandbox), 900);
+    assert_eq!(refused(409, "conflict", blind.pay(&retry))["first"]["outcome"], "settled");
+    let member = "<ClrSysMmbId><MmbId>alder</MmbId></ClrSysMmbId>";
+    assert_eq!(statuses(&gateway, &by_txid().replace("<BICFI>AAAADEFF</BICFI>", member)), "ACSC");
+    refused(503, "undecided", blind.pay(&order("alder/TX-1", 100)));
+    assert_eq!(balance(&sandbox), 800);
 }
 
 #[test]
@@ -487,7 +497,7 @@ fn a_transaction_meets_a_dated_payment_under_its_short_bic_at_once() {
     sandbox.ok("account new bank --suite classical --dated");
     let time = sandbox.ok("account open bank --from test:0 --amount 1000")["time"].take();
     let gateway = start(&sandbox, "BBBBFRPP", "test:1");
-    ok(gateway.pay(&with(&orders(&sandbox)("AAAADEFF/TX-1", 100), "created", time)));
+    ok(gateway.pay(&with(&orders(&sandbox)(&hashed("AAAADEFF/TX-1"), 100), "created", time)));
     refused(409, "reused", post(&gateway, &by_txid()));
     assert_eq!(balance(&sandbox), 900);
 }
@@ -496,7 +506,7 @@ fn a_transaction_meets_a_dated_payment_under_its_short_bic_at_once() {
 fn a_transaction_meets_a_payment_under_its_short_bic_from_before_version_5() {
     let (sandbox, net) = with_bank(&version_4(quick(1)));
     let gateway = start(&sandbox, "BBBBFRPP", "test:1");
-    ok(gateway.pay(&orders(&sandbox)("AAAADEFF/TX-1", 100)));
+    ok(gateway.pay(&orders(&sandbox)(&hashed("AAAADEFF/TX-1"), 100)));
     activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 5"));
     assert_eq!((met(&gateway, &by_txid()), balance(&sandbox)), ("settled".into(), 900));
 }
@@ -514,7 +524,7 @@ fn a_transaction_has_no_status_from_a_payment_under_another_spelling() {
     let (sandbox, _net) = with_bank(&quick(1));
     let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
     for (agent, number) in ["AAAADEFF", "aaaadeff", "aaaadeffxxx"].into_iter().zip(1..) {
-        let paid = ok(gateway.pay(&order(&format!("{agent}/TX-{number}"), 100)));
+        let paid = ok(gateway.pay(&order(&hashed(&format!("{agent}/TX-{number}")), 100)));
         let text = by_txid().replace("TX-1", &format!("TX-{number}"));
         // Neither another amount nor a fault may reject what can be paid.
         for sum in [">1</Intr", ">2</Intr", ">0</Intr"] {
@@ -528,12 +538,12 @@ fn a_transaction_has_no_status_from_a_payment_under_another_spelling() {
 }
 
 #[test]
-fn a_transaction_that_a_payment_under_its_own_reference_settles_is_not_paid_under_its_short_bic() {
+fn a_payment_under_a_transactions_own_reference_is_made_again_by_no_route() {
     let (sandbox, _net) = with_bank(&quick(1));
     let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
     ok(gateway.pay(&order("AAAADEFFXXX/TX-1", 100)));
-    assert_eq!(statuses(&gateway, &by_txid()), "ACSC");
-    refused(409, "conflict", gateway.pay(&order("AAAADEFF/TX-1", 100)));
+    assert_eq!(met(&gateway, &by_txid()), "settled");
+    assert_eq!(ok(gateway.pay(&order("AAAADEFF/TX-1", 100)))["earlier"], true);
     assert_eq!(balance(&sandbox), 900);
 }
 
@@ -541,7 +551,7 @@ fn a_transaction_that_a_payment_under_its_own_reference_settles_is_not_paid_unde
 fn a_transaction_is_not_paid_after_a_rejection_under_its_short_bic() {
     let (sandbox, _net) = with_bank(&quick(1));
     let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
-    assert_eq!(ok(gateway.pay(&order("AAAADEFF/TX-1", 5000)))["outcome"], "rejected");
+    assert_eq!(ok(gateway.pay(&order(&hashed("AAAADEFF/TX-1"), 5000)))["outcome"], "rejected");
     assert_eq!(met(&gateway, &by_txid()), "rejected");
     assert_eq!(balance(&sandbox), 1000);
 }
@@ -551,51 +561,31 @@ fn with_bank_on_version_5() -> (Sandbox, Localnet) {
 }
 
 #[test]
-fn another_payment_under_a_txid_of_version_5_is_not_settled_before_or_after_the_raise() {
-    let (sandbox, net) = with_bank_on_version_5();
-    let (gateway, other) =
-        (start(&sandbox, "BBBBFRPP", "test:1"), by_txid().replace("INV-1", "INV-2"));
-    let check = || {
-        assert_eq!([(); 2].map(|()| statuses(&gateway, &by_txid())), ["ACSC"; 2]);
-        assert_eq!(met(&gateway, &other), "settled");
-        assert_eq!(statuses(&gateway, &other.replace(">1</Intr", ">2</Intr")), "RJCT AM05");
-    };
-    check();
-    assert_eq!(gateway.read("/v1/payments/AAAADEFF%2FTX-1")["memo"], "EUR 1 BBBBFRPPXXX");
-    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 6"));
-    check();
-    assert_eq!(statuses(&gateway, &by_txid().replace("TX-1", "TX-2")), "ACSC");
-    assert_eq!(statuses(&gateway, &other.replace("TX-1", "TX-2")), "RJCT AM05");
-    assert_eq!(balance(&sandbox), 800);
-}
-
-#[test]
-fn of_two_transactions_that_race_under_one_txid_on_version_5_only_a_paid_one_is_settled() {
-    let (sandbox, _net) = with_bank_on_version_5();
-    let copies = [(); 2].map(|()| start(&sandbox, "BBBBFRPP", "test:1"));
-    let race = |number: u32, ids: [&str; 2]| {
-        let text = by_txid().replace("TX-1", &format!("TX-{number}"));
-        let texts = ids.map(|id| text.replace("INV-1", id));
-        std::thread::scope(|scope| {
-            let (copies, texts) = (&copies, &texts);
-            let callers = [0, 1].map(|it| scope.spawn(move || post(&copies[it], &texts[it])));
-            callers.map(|it| it.join().unwrap())
-        })
-    };
-    let status = |answer: (u16, Value)| match answer.0 {
-        409 => "none".to_owned(),
-        _ => texts(&ok(answer), &["TxSts", "Cd"]),
-    };
-    let mut settled = 0;
-    for number in 0..8 {
-        let mut both = race(number, ["INV-1", "INV-2"]).map(status);
-        both.sort();
-        // The loser's cancellation can come before the winner's payment.
-        assert!(both == ["ACSC", "none"] || both == ["RJCT AM05"; 2], "{both:?}");
-        settled += u64::from(both[0] == "ACSC");
+fn of_two_transactions_that_race_under_one_txid_only_the_paid_one_is_settled() {
+    for init in [at_version(5, quick(1)), quick(1)] {
+        let (sandbox, _net) = with_bank(&init);
+        let copies = [(); 2].map(|()| start(&sandbox, "BBBBFRPP", "test:1"));
+        let race = |number: u32, ids: [&str; 2]| {
+            let text = by_txid().replace("TX-1", &format!("TX-{number}"));
+            let texts = ids.map(|id| text.replace("INV-1", id));
+            std::thread::scope(|scope| {
+                let (copies, texts) = (&copies, &texts);
+                let callers = [0, 1].map(|it| scope.spawn(move || post(&copies[it], &texts[it])));
+                callers.map(|it| it.join().unwrap())
+            })
+        };
+        let status = |answer: (u16, Value)| match answer.0 {
+            409 => "none".to_owned(),
+            _ => texts(&ok(answer), &["TxSts", "Cd"]),
+        };
+        for number in 0..8 {
+            let mut both = race(number, ["INV-1", "INV-2"]).map(status);
+            both.sort();
+            assert_eq!(both, ["ACSC", "none"]);
+        }
+        assert_eq!(race(8, ["INV-1"; 2]).map(status), ["ACSC"; 2]);
+        assert_eq!(balance(&sandbox), 100);
     }
-    assert_eq!(race(8, ["INV-1"; 2]).map(status), ["ACSC"; 2]);
-    assert_eq!(balance(&sandbox), 900 - 100 * settled);
 }
 
 #[test]
@@ -605,6 +595,7 @@ fn a_transaction_in_an_unlisted_currency_is_found_under_another_spelling() {
     let shop = sandbox.ok("account show test:1")["id"].take();
     std::fs::write(sandbox.path("agents.csv"), format!("agent,account\nBBBBFRPP,{shop}\n"))
         .unwrap();
+    sandbox.ok("member key --from bank --no-publish");
     let gateway = Gateway::start(&sandbox, "--from bank --directory agents.csv");
     let text = by_txid().replace("EUR", "CNH").replace("AAAADEFF", "AAAADEFF123");
     assert_eq!(statuses(&gateway, &text), "ACSC");
@@ -614,8 +605,7 @@ fn a_transaction_in_an_unlisted_currency_is_found_under_another_spelling() {
 }
 
 #[test]
-#[should_panic(expected = "both have paid")]
-fn known_limit_a_gateway_meets_what_is_paid_in_quotes_while_it_runs() {
+fn a_gateway_meets_what_is_paid_in_quotes_while_it_runs() {
     let (sandbox, _net) = with_bank_on_version_5();
     let (gateway, order) = (Gateway::start(&sandbox, "--from bank"), orders(&sandbox));
     gateway.read("/v1/account");
@@ -627,25 +617,15 @@ fn known_limit_a_gateway_meets_what_is_paid_in_quotes_while_it_runs() {
 }
 
 #[test]
-#[should_panic(expected = "both have paid")]
-fn known_limit_a_payment_meets_a_transaction_whose_txid_begins_with_a_space() {
-    let (sandbox, _net) = with_bank(&quick(1));
-    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
-    assert_eq!(statuses(&gateway, &by_txid().replace("TX-1", " TX-1")), "ACSC");
-    gateway.pay(&orders(&sandbox)("AAAADEFF/ TX-1", 100));
-    assert_eq!(balance(&sandbox), 900, "both have paid");
-}
-
-#[test]
 fn a_transaction_meets_what_release_0_4_paid_under_its_name_in_quotes() {
-    let (sandbox, _net) = with_bank_on_version_5();
+    let (sandbox, net) = with_bank_on_version_5();
     let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
     let uetr = "3f2b8c1e-7a45-4d09-9b6e-000000000001";
-    for (name, text) in [(uetr, message(&[(1, "1")])), ("AAAADEFFXXX/TX-1", by_txid())] {
-        let quoted = format!("\"{name}\"").parse::<ReferenceText>().unwrap().reference();
-        ok(gateway.pay(&order(&quoted.to_string(), 100)));
-        assert_eq!(met(&gateway, &text), "settled");
+    for name in [uetr, "AAAADEFFXXX/TX-1"] {
+        ok(gateway.pay(&order(&hashed(&format!("\"{name}\"")), 100)));
     }
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 6"));
+    assert_eq!([message(&[(1, "1")]), by_txid()].map(|it| met(&gateway, &it)), ["settled"; 2]);
     assert_eq!(balance(&sandbox), 800);
 }
 
@@ -684,13 +664,11 @@ fn known_limit_a_repeat_gets_its_outcome_late_in_a_halt() {
 }
 
 #[test]
-#[should_panic(expected = "both have paid")]
-fn known_limit_a_transfer_meets_a_transaction_that_has_no_claim() {
+fn a_transfer_meets_a_transaction_that_has_no_claim() {
     let (sandbox, _net) = with_bank(&quick(1));
     let gateway = start(&sandbox, "BBBBFRPP", "test:1");
     // Release 0.4.0 paid a transaction with this very order.
     ok(gateway.pay(&with(&orders(&sandbox)("AAAADEFFXXX/TX-1", 100), "memo", "EUR 1 BBBBFRPPXXX")));
-    assert_eq!(statuses(&gateway, &by_txid()), "ACSC");
     sandbox.run("transfer --from bank --to test:1 --amount 100 --reference AAAADEFF/TX-1");
     assert_eq!(balance(&sandbox), 900, "both have paid");
 }
@@ -736,19 +714,19 @@ fn a_pruned_payment_stops_its_namesake_only_if_that_has_a_bic() {
 }
 
 #[test]
-fn transactions_that_meet_payments_under_their_short_bic_send_no_order() {
+fn transactions_that_meet_payments_under_their_short_bic_use_no_reference() {
     let (sandbox, _net) = with_bank(&quick(1));
     let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
     let mut text = message(&Vec::from_iter((1..=20).map(|end| (end, "1"))));
     for end in 1..=20 {
-        ok(gateway.pay(&order(&format!("AAAADEFF/T{end}"), 1)));
+        ok(gateway.pay(&order(&hashed(&format!("AAAADEFF/T{end}")), 1)));
         let uetr = format!("3f2b8c1e-7a45-4d09-9b6e-{end:012}");
         text = text.replacen("TX-1", &format!("T{end}"), 1).replace(&uetr, "");
     }
-    let before = gateway.metric("bulks_total");
-    let answer = post(&gateway, &text);
-    assert_eq!(gateway.metric("bulks_total"), before);
-    refused(409, "conflict", answer);
+    let entries = || gateway.read("/v1/statement")["count"].take();
+    let before = entries();
+    refused(409, "conflict", post(&gateway, &text));
+    assert_eq!(entries(), before);
 }
 
 #[test]
@@ -799,34 +777,6 @@ fn a_past_period_is_given_by_its_dates_in_a_halt() {
 }
 
 #[test]
-#[should_panic(expected = "both have paid")]
-fn known_limit_a_transaction_meets_a_payment_under_its_bic_in_mixed_case() {
-    let (sandbox, _net) = with_bank(&quick(1));
-    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
-    ok(gateway.pay(&orders(&sandbox)("AaaaDEff/TX-1", 100)));
-    post(&gateway, &by_txid());
-    assert_eq!(balance(&sandbox), 900, "both have paid");
-}
-
-#[test]
-#[should_panic(expected = "both have paid")]
-fn known_limit_a_transfer_meets_a_transaction_under_its_bic_in_small_letters() {
-    let (sandbox, _net) = with_bank(&quick(1));
-    assert_eq!(statuses(&start(&sandbox, "BBBBFRPP", "test:1"), &by_txid()), "ACSC");
-    sandbox.run("transfer --from bank --to test:1 --amount 100 --reference aaaadeff/TX-1");
-    assert_eq!(balance(&sandbox), 900, "both have paid");
-}
-
-#[test]
-#[should_panic(expected = "it shows the claim")]
-fn known_limit_the_command_line_finds_a_transaction_under_its_short_bic() {
-    let (sandbox, _net) = with_bank(&quick(1));
-    assert_eq!(statuses(&start(&sandbox, "BBBBFRPP", "test:1"), &by_txid()), "ACSC");
-    let found = sandbox.run("receipt get --from bank --reference AAAADEFF/TX-1").1;
-    assert_eq!(found["outcome"], "settled", "it shows the claim");
-}
-
-#[test]
 fn a_paid_transaction_keeps_its_status_in_a_halt() {
     let (sandbox, net) = with_bank(&quick(2));
     let (gateway, text) = (start(&sandbox, "BBBBFRPP", "test:1"), message(&[(1, "1"), (2, "99")]));
@@ -852,20 +802,4 @@ fn a_dated_transfer_under_the_short_bic_of_an_old_transaction_is_refused() {
         sandbox.run(&format!("{retry} {}", format_time(now_ms())));
     }
     assert_eq!(balance(&sandbox), 900, "both have paid");
-}
-
-#[test]
-#[should_panic(expected = "it has no status")]
-fn known_limit_a_transaction_of_release_0_4_keeps_its_status_in_a_halt() {
-    let version = Some(keyturn_crypto::ProtocolVersion::V5);
-    let (sandbox, net) = with_bank(&Init { protocol_version: version, ..quick(2) });
-    let (gateway, marked) =
-        (start(&sandbox, "BBBBFRPP", "test:1"), by_txid().replace("TX-1", "TX-2"));
-    ok(gateway.pay(&with(&orders(&sandbox)("AAAADEFFXXX/TX-1", 100), "memo", "EUR 1 BBBBFRPPXXX")));
-    assert_eq!([&by_txid(), &marked].map(|it| statuses(&gateway, it)), ["ACSC"; 2]);
-    wait_blocks(&net, 0, 2);
-    net.kill(&[1]).unwrap();
-    until("the halt shows", || gateway.get("/readyz").0 == 503);
-    assert_eq!(statuses(&gateway, &marked), "ACSC");
-    assert_eq!(post(&gateway, &by_txid()).0, 200, "it has no status");
 }

@@ -10,7 +10,9 @@ mod iso20022;
 mod joint;
 mod keys;
 mod requests;
+mod resends;
 mod running;
+mod spellings;
 mod statements;
 
 use std::process::{Child, Command, Stdio};

@@ -191,7 +191,7 @@ fn no_signed_order_is_sent_once_its_reference_has_paid_with_another_time() {
         let payer = Wallet::open(&sandbox.path("bank"))?.payer(&light).await?;
         let bulk = Payment::orders(list, payer.account, light.last_valid(light.height()), 2);
         let signed = payer.sign(light.network(), bulk).await?;
-        let payments = Payments { list, former: &[], search: None };
+        let payments = Payments { list, former: &[], texts: &[], search: None };
         Ok(Client::start(light).pay_signed(signed, payments, |_, _| ()).await?)
     });
     let paid = paid.unwrap();

@@ -1,13 +1,11 @@
 //! The order that comes before a transaction with no UETR (journal/claims-of-transactions.md).
 //!
-//! A bank may pay such a transaction by another route under its own spelling of `AGENT/TXID`, which to
-//! the chain is another reference. So the gateway first takes that reference with a payment of nothing.
-//!
-//! Up to protocol version 5 a payment's memo can have no mark, so a second such order carries that.
+//! An earlier release pays the message's own spelling of `AGENT/TXID` as another payment. So a gateway
+//! first takes that reference with a payment of nothing.
 
 use keyturn_chain::{AccountId, Action, Amount, Details, Memo, Order, Reference, TransferId};
 
-use crate::summary::Mark;
+use crate::hashed;
 
 const WORD: &str = "pacs.008";
 
@@ -23,12 +21,10 @@ impl Claim {
         Self { reference, memo: Memo::new(WORD.as_bytes()).expect("it is short") }
     }
 
-    /// Nothing else uses its `reference`.
-    pub(crate) fn marking(reference: Reference, mark: &Mark) -> Self {
-        Self {
-            reference,
-            memo: Memo::new(format!("{WORD} {mark}").as_bytes()).expect("it is short"),
-        }
+    /// The one in which release 0.4.1 put the `mark` of the transaction `of`, on protocol version 5.
+    pub fn marking(of: Reference, mark: &str) -> Self {
+        let memo = Memo::new(format!("{WORD} {mark}").as_bytes()).expect("a mark is short");
+        Self { reference: hashed(&format!("{WORD} mark/{of}")), memo }
     }
 
     /// Unlike a cancellation, it can share a signature with others.

@@ -1,0 +1,70 @@
+"""A transaction's name makes one payment however it is spelt, as in the Rust client."""
+
+import json
+from hashlib import sha256
+
+import pytest
+
+from keyturn import Conflict, Invalid, NodeError, TermsFile
+from keyturn.references import other_spellings, right_spelling
+from local_network import REPOSITORY
+
+VERSION = 6
+CASES = json.loads((REPOSITORY / "golden/spellings.json").read_bytes())
+RIGHT = "AAAADEFFXXX/TX-1"
+OTHERS = ["AAAADEFF/TX-1", "aaaadeff/TX-1", "AaaaDEffxxx/TX-1", "AAAADEFFXXX/ TX-1"]
+
+
+def hashed(text):
+    return sha256(text.encode()).digest()[:16]
+
+
+def claim(client, bank, text):
+    """As a gateway does, before it pays a transaction."""
+    client.pay(bank, bank.account, 0, hashed(text), memo="pacs.008")
+
+
+@pytest.mark.parametrize("case", CASES, ids=lambda case: ascii(case["text"]))
+def test_a_text_has_the_right_spelling_and_the_others_that_its_case_lists(case):
+    assert right_spelling(case["text"]) == case["right"]
+    assert sorted(other_spellings(case["text"])) == sorted(map(hashed, case["others"]))
+
+
+def test_another_spelling_is_refused_until_the_right_one_has_paid(client, bank, shop):
+    for text in OTHERS:
+        with pytest.raises(Invalid, match=RIGHT):
+            client.pay(bank, shop, 5, text)
+        with pytest.raises(Invalid, match=RIGHT):
+            client.pay_many(bank, [(shop, 1, "rent"), (shop, 5, text)])
+    assert client.account(bank.account).balance == 1000
+    claim(client, bank, OTHERS[0])
+    assert client.look_up(bank.account, OTHERS[0]) == client.look_up(bank.account, RIGHT) == []
+    paid = client.pay(bank, shop, 5, RIGHT).order
+    for text in OTHERS:
+        assert client.pay(bank, shop, 5, text).order == paid
+        assert [it.order for it in client.look_up(bank.account, text)] == [paid]
+    assert client.account(bank.account).balance == 995
+
+
+def test_what_an_earlier_release_paid_under_another_spelling_is_not_paid_again(client, bank, shop):
+    for number, agent in enumerate(["AAAADEFF", "aaaadeff", "aaaadeffxxx"]):
+        paid = client.pay(bank, shop, 5, hashed(f"{agent}/{number}")).order
+        for text in (f"{agent}/{number}", f"AAAADEFFXXX/{number}"):
+            assert client.pay(bank, shop, 5, text).order == paid
+    assert client.account(bank.account).balance == 985
+
+
+def test_a_claim_stands_for_its_transaction(client, bank, shop):
+    claim(client, bank, "alder/TX-1")
+    with pytest.raises(NodeError, match=r"^undecided"):
+        client.pay(bank, shop, 5, "alder/TX-1")
+    paid = client.pay(bank, shop, 5, "ALDER/TX-1", memo="EUR 0.05 BBBBFRPPXXX").order
+    with pytest.raises(Conflict) as conflict:
+        client.pay(bank, shop, 5, "alder/TX-1")
+    assert conflict.value.first.order == paid
+    assert [it.order for it in client.look_up(bank.account, "alder/TX-1")] == [paid]
+
+
+def test_terms_get_no_name_under_which_no_hold_could_be_made(client, bank, shop):
+    with pytest.raises(Invalid, match="no BIC"):
+        TermsFile.draw(client.genesis, "AAAADEFF", shop, [(bank.account, shop, 1)])

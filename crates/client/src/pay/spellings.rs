@@ -1,0 +1,173 @@
+//! What a run does about the other spellings of its payments' names. To the chain each is a reference
+//! of its own (journal/one-name-for-a-payment.md).
+
+use itertools::Itertools;
+use keyturn_chain::{Height, Reference};
+
+use super::Paid;
+use super::tally::Tally;
+use crate::fate::{Inquiry, Proof, Sought};
+use crate::log::Awaited;
+use crate::past::Currency;
+use crate::record::Sent;
+use crate::{Dating, Error, ReferenceText, Result};
+
+/// Other spellings of payments' names that the log may have, each with its payment's place.
+#[derive(Default)]
+pub(super) struct Logged {
+    /// Those that an earlier release can pay under at any moment.
+    pub live: Vec<(Reference, u32)>,
+    /// Those in quotes, which no release pays under from protocol version 6 on.
+    pub quoted: Vec<(Reference, u32)>,
+}
+
+impl Tally<'_> {
+    /// The text that names the payment at `place`, if that has other spellings than its quotes.
+    pub fn text(&self, place: usize) -> Option<&ReferenceText> {
+        let texts = self.payments.texts;
+        texts.binary_search_by_key(&(place as u32), |it| it.1).ok().map(|at| &texts[at].0)
+    }
+
+    /// Finds the open payments that were made under a former spelling. Sending one finds only its own
+    /// reference.
+    pub async fn look_up_former(&mut self, on_result: &mut impl FnMut(usize, &Paid)) -> Result<()> {
+        if !self.state.as_ref().is_some_and(|state| state.has_logged()) {
+            return Ok(());
+        }
+        self.ask_log_for(self.payments.former, Awaited::All, on_result).await
+    }
+
+    /// As [`Self::look_up_former`], for a teller, whose state of the account may be old. The account's
+    /// index spares the request, and all bulks share the reads that keep that up to date.
+    pub async fn look_up_spellings(
+        &mut self,
+        Logged { live, quoted }: &Logged,
+        on_result: &mut impl FnMut(usize, &Paid),
+    ) -> Result<()> {
+        let mut sought = [live.as_slice(), quoted].concat();
+        sought.retain(|&(_, place)| self.may_be_logged(place));
+        let Some(state) = self.state.as_ref().filter(|_| !sought.is_empty()) else { return Ok(()) };
+        let currency = match self.light.end_of_quoted_orders() {
+            Some(end) if live.is_empty() => Currency::Through(end),
+            _ => Currency::Present,
+        };
+        let references = Vec::from_iter(sought.iter().map(|it| it.0));
+        let index = self.light.index_of(state);
+        let awaited = match index.lasting_among(&references, currency).await {
+            Ok(Some(used)) => {
+                sought.retain(|it| used.contains(&it.0));
+                Awaited::All
+            }
+            Ok(None) if self.lacks_all(&references, currency).await => return Ok(()),
+            Ok(None) => Awaited::Half,
+            // A halted node denies nothing, but still proves the outcome of a repeat.
+            Err(_) => {
+                let places = sought.iter().map(|it| it.1 as usize).sorted().dedup().collect();
+                self.inquire(places, Proof::Unneeded, on_result).await?;
+                Awaited::Half
+            }
+        };
+        self.ask_log_for(&sought, awaited, on_result).await
+    }
+
+    /// Whether the state at hand, or an index that another process keeps, shows `references` unused.
+    async fn lacks_all(&self, references: &[Reference], currency: Currency) -> bool {
+        let (Some(state), Currency::Through(end)) = (&self.state, currency) else { return false };
+        let stored = self.light.unused_up_to(self.sender, references).await;
+        let last = state.account.posting.entries_hash;
+        stored.is_some_and(|it| it.through >= end)
+            || (state.height >= end
+                && (!state.has_logged() || stored.is_some_and(|it| it.hash == last)))
+    }
+
+    fn may_be_logged(&self, place: u32) -> bool {
+        self.is_open(place as usize) && self.created(place as usize).is_none()
+    }
+
+    async fn ask_log_for(
+        &mut self,
+        spellings: &[(Reference, u32)],
+        awaited: Awaited,
+        on_result: &mut impl FnMut(usize, &Paid),
+    ) -> Result<()> {
+        let others = spellings.iter().filter(|it| self.may_be_logged(it.1)).map(|it| it.0);
+        let mut found = self.logged(others.collect(), awaited).await?;
+        found.retain(|it| !it.is_claim(self.sender));
+        // Another payment under a former spelling must not hide this one's own outcome.
+        let places = found.iter().flat_map(|sent| self.wanted.places(sent.reference));
+        let own = places.map(|place| self.payments.list[place].reference).collect();
+        found.extend(self.logged(own, Awaited::All).await?);
+        self.judge_all(found, on_result).await
+    }
+
+    async fn logged(&self, references: Vec<Reference>, awaited: Awaited) -> Result<Vec<Sent>> {
+        let mut found = Vec::new();
+        let keep = |it: keyturn_chain::LogProof| found.push(Sent::logged(&it.entry));
+        self.light.log_entries_from(awaited, self.sender, &references, keep).await?;
+        Ok(found)
+    }
+
+    /// Ends the open payments at `places`, whose references transactions have claimed. A claim is
+    /// rejected whatever becomes of its transaction, so only the latter's outcome is an answer.
+    pub async fn follow_claims(
+        &mut self,
+        mut places: Vec<usize>,
+        on_result: &mut impl FnMut(usize, &Paid),
+    ) -> Result<()> {
+        places.retain(|&place| self.is_open(place));
+        let behind = |place| Some((place, self.text(place)?.transaction()?.reference()));
+        let claimed = Vec::from_iter(places.into_iter().filter_map(behind));
+        let found = self.logged(claimed.iter().map(|it| it.1).collect(), Awaited::All).await?;
+        let found = found.into_iter().into_group_map_by(|it| it.reference);
+        for (place, reference) in claimed {
+            let paid = found.get(&reference).map(|sent| self.judge(place, &sent[0], None));
+            self.under_former.insert(place);
+            self.note(place, paid.unwrap_or(Paid::Refused(Error::Claimed)), on_result);
+        }
+        Ok(())
+    }
+
+    /// Whether `sent` is the claim of a transaction that the text of the payment at `place` names.
+    pub fn is_claimed_by(&self, place: usize, sent: &Sent) -> bool {
+        sent.is_claim(self.sender) && self.text(place).is_some_and(|it| it.transaction().is_some())
+    }
+
+    /// Ends each open payment whose text may make no new one. It is looked up first, since refusing one
+    /// that is paid would have its caller mend the text, and perhaps pay again.
+    pub async fn refuse_misspelt(
+        &mut self,
+        on_result: &mut impl FnMut(usize, &Paid),
+    ) -> Result<()> {
+        let open = self.payments.texts.iter().filter(|it| self.is_open(it.1 as usize));
+        let right =
+            open.filter_map(|(text, place)| Some((*place as usize, text.right_spelling()?)));
+        let misspelt = Vec::from_iter(right);
+        if misspelt.is_empty() {
+            return Ok(());
+        }
+        let is_misspelt = |place| misspelt.binary_search_by_key(&place, |it| it.0).is_ok();
+        let references = self.wanted.references();
+        let references =
+            Vec::from_iter(references.filter(|&it| self.wanted.places(it).any(is_misspelt)));
+        // First, so that the mark is not above the state.
+        let unused = self.light.unused_up_to(self.sender, &references).await;
+        self.learn_state().await?;
+        if let Some(state) = &self.state {
+            let sought = misspelt.iter().map(|&(place, _)| Sought {
+                place,
+                reference: self.payments.list[place].reference,
+                dating: Dating::of(self.created(place)),
+            });
+            let inquiry = Inquiry::new(self.light, state, &self.wanted, sought.collect());
+            let findings = inquiry.starting(Height::GENESIS, unused).run(Proof::AtAnyCost).await?;
+            self.judge_all(findings.found, on_result).await?;
+        }
+        for (place, right) in misspelt {
+            if self.is_open(place) {
+                let given = self.payments.list[place].reference;
+                self.note(place, Paid::Refused(Error::Misspelt { given, right }), on_result);
+            }
+        }
+        Ok(())
+    }
+}

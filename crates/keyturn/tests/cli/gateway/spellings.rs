@@ -1,0 +1,166 @@
+//! One name makes one payment, by any route and however it is spelt.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use keyturn_client::ReferenceText;
+use reqwest::Method;
+use serde_json::json;
+
+use super::iso20022::{by_txid, message, met, start, statuses};
+use super::{Gateway, ok, orders, refused, send, with};
+use crate::operators::{activation, api, pass};
+use crate::relay::{Fault, LOG, Relay};
+use crate::support::{Sandbox, at_version, quick, until};
+use crate::wallets::{balance, with_bank};
+
+const RIGHT: &str = "AAAADEFFXXX/TX-1";
+const OTHERS: [&str; 4] =
+    ["AAAADEFF/TX-1", "aaaadeff/TX-1", "AaaaDEffxxx/TX-1", "AAAADEFFXXX/ TX-1"];
+
+/// The reference under which an earlier release paid `text`.
+pub fn hashed(text: &str) -> String {
+    text.parse::<ReferenceText>().unwrap().reference().to_string()
+}
+
+/// The command line's ways to pay 100 under `text`, or only those that take a space in it.
+fn commands(sandbox: &Sandbox, text: &str) -> Vec<String> {
+    let shop = sandbox.ok("account show test:1")["id"].take();
+    let rows = format!("to,amount,reference\n{},100,{text}\n", shop.as_str().unwrap());
+    std::fs::write(sandbox.path("rows.csv"), rows).unwrap();
+    let single =
+        ["transfer", "payment draft --out draft"].into_iter().filter(|_| !text.contains(' '));
+    let single = single.map(|it| format!("{it} --to test:1 --amount 100 --reference {text}"));
+    let files = ["pay rows.csv", "pay rows.csv --atomic"].map(String::from);
+    single.chain(files).map(|it| it + " --from bank").collect()
+}
+
+#[test]
+fn no_route_makes_a_payment_under_another_spelling_and_each_gives_the_right_one() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let (gateway, order) = (Gateway::start(&sandbox, "--from bank"), orders(&sandbox));
+    for text in OTHERS {
+        let list = json!({"payments": [order("rent", 1), order(text, 1)]});
+        for answer in [
+            gateway.pay(&order(text, 100)),
+            gateway.pay(&with(&order(text, 100), "hold", 60)),
+            send(gateway.request(Method::POST, "/v1/atomic").json(&list)),
+        ] {
+            assert!(refused(400, "malformed", answer).to_string().contains(RIGHT));
+        }
+        for command in commands(&sandbox, text) {
+            let (status, said) = sandbox.run(&command);
+            assert!(status == 1 && said.to_string().contains(RIGHT), "{said}");
+        }
+    }
+    std::fs::write(sandbox.path("legs.csv"), {
+        let [from, to] =
+            ["bank", "test:1"].map(|it| sandbox.ok(&format!("account show {it}"))["id"].take());
+        format!("from,to,amount\n{from},{to},1\n")
+    })
+    .unwrap();
+    let draw = "terms draw legs.csv --name AAAADEFF --settler test:1 --out terms";
+    assert!(sandbox.fails("bad_input", draw).contains("no BIC"));
+    assert_eq!(balance(&sandbox), 1000);
+}
+
+#[test]
+fn every_spelling_finds_a_paid_transaction_and_none_pays_it_again() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
+    assert_eq!(statuses(&gateway, &by_txid()), "ACSC");
+    let paid = gateway.read("/v1/payments/AAAADEFFXXX%2FTX-1")["id"].take();
+    for text in OTHERS {
+        let path = format!("/v1/payments/{}", text.replace('/', "%2F").replace(' ', "%20"));
+        assert_eq!(gateway.read(&path)["id"], paid);
+        assert_eq!(refused(409, "conflict", gateway.pay(&order(text, 100)))["first"]["id"], paid);
+        for command in commands(&sandbox, text) {
+            let (status, said) = sandbox.run(&command);
+            assert!(status == 1 && said.to_string().contains(paid.as_str().unwrap()), "{said}");
+        }
+    }
+    for text in &OTHERS[..3] {
+        assert_eq!(sandbox.ok(&format!("receipt get --from bank --reference {text}"))["id"], paid);
+    }
+    assert_eq!(balance(&sandbox), 900);
+}
+
+#[test]
+fn the_command_line_follows_the_claim_of_a_member_id_to_its_transaction() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
+    let member = "<ClrSysMmbId><MmbId>alder</MmbId></ClrSysMmbId>";
+    assert_eq!(statuses(&gateway, &by_txid().replace("<BICFI>AAAADEFF</BICFI>", member)), "ACSC");
+    let paid = sandbox.ok("receipt get --from bank --reference alder/TX-1");
+    assert_eq!(paid["outcome"], "settled");
+    for command in commands(&sandbox, "alder/TX-1") {
+        let said = sandbox.run(&command).1.to_string();
+        assert!(said.contains(paid["id"].as_str().unwrap()), "{said}");
+    }
+    assert_eq!(balance(&sandbox), 900);
+}
+
+#[test]
+fn what_an_earlier_release_has_just_paid_under_another_spelling_is_not_paid_again() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
+    until("it has its index", || gateway.metric("indexed_height") > 0);
+    let transfer = "transfer --from bank --to test:1 --amount 100 --reference";
+    for (agent, number) in ["AAAADEFF", "aaaadeff", "aaaadeffxxx"].into_iter().zip(1..) {
+        let [old, right] = [agent, "AAAADEFFXXX"].map(|it| format!("{it}/TX-{number}"));
+        let paid = sandbox.ok(&format!("{transfer} {}", hashed(&old)))["id"].take();
+        for text in [&right, &old] {
+            assert_eq!(ok(gateway.pay(&order(text, 100)))["id"], paid);
+            assert_eq!(sandbox.ok(&format!("{transfer} {text}"))["id"], paid);
+        }
+        assert_eq!(met(&gateway, &by_txid().replace("TX-1", &format!("TX-{number}"))), "settled");
+    }
+    assert_eq!(balance(&sandbox), 700);
+}
+
+#[test]
+#[should_panic(expected = "both have paid")]
+fn known_limit_a_transaction_meets_what_an_earlier_release_paid_in_mixed_case() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
+    ok(gateway.pay(&orders(&sandbox)(&hashed("AaaaDEff/TX-1"), 100)));
+    statuses(&gateway, &by_txid());
+    assert_eq!(balance(&sandbox), 900, "both have paid");
+}
+
+#[test]
+fn no_new_payment_asks_the_log_also_on_an_upgraded_network() {
+    let (sandbox, net) = with_bank(&at_version(5, quick(1)));
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 6"));
+    drop(start(&sandbox, "BBBBFRPP", "test:1"));
+    let node = Relay::new(api(&net, 0), LOG, Fault::Hang);
+    let options = format!("--from bank --currency EUR --directory agents.csv --node {}", node.url);
+    let (gateway, order) = (Gateway::start(&sandbox, &options), orders(&sandbox));
+    until("it has its index", || gateway.metric("indexed_height") > 0);
+    for text in ["rent", "inv/7", "AAAADEFFXXX/7"] {
+        assert_eq!(ok(gateway.pay(&order(text, 1)))["outcome"], "settled");
+    }
+    assert_eq!([by_txid(), message(&[(1, "1")])].map(|it| statuses(&gateway, &it)), ["ACSC"; 2]);
+    assert!(node.requests("/references").is_empty());
+}
+
+#[test]
+fn with_its_statement_pruned_a_gateway_asks_the_log_for_other_spellings() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let (first, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
+    let is_pruned = Arc::new(AtomicBool::new(false));
+    let pruned =
+        Fault::While(is_pruned.clone(), Fault::Refuse(keyturn_api::ErrorCode::Pruned).into());
+    let node = Relay::new(api(&net, 0), "statement", pruned);
+    let options = format!("--from bank --currency EUR --directory agents.csv --node {}", node.url);
+    let gateway = Gateway::start(&sandbox, &options);
+    until("it has its index", || gateway.metric("indexed_height") > 0);
+    is_pruned.store(true, Ordering::Relaxed);
+    for number in 1..=2 {
+        ok(first.pay(&order(&hashed(&format!("aaaadeff/TX-{number}")), 100)));
+        assert_eq!(met(&gateway, &by_txid().replace("TX-1", &format!("TX-{number}"))), "settled");
+    }
+    assert_eq!(statuses(&gateway, &by_txid().replace("TX-1", "TX-3")), "ACSC");
+    refused(400, "malformed", gateway.pay(&order("aaaadeff/TX-4", 1)));
+    assert_eq!(balance(&sandbox), 700);
+}

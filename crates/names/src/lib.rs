@@ -1,0 +1,20 @@
+//! How every route names a payment. It does no I/O (journal/one-name-for-a-payment.md).
+//!
+//! A [`ReferenceText`] gives the reference that an order has, the others under which an earlier release
+//! may have made that payment, and the right spelling of a text that may make no new one. A
+//! [`TransactionName`] gives the text of an ISO 20022 transaction with no UETR.
+
+mod claim;
+mod text;
+mod transaction;
+
+use keyturn_chain::Reference;
+use keyturn_crypto::Hash;
+
+pub use claim::Claim;
+pub use text::{KEPT_FOR_TERMS, ReferenceText, is_of_terms};
+pub use transaction::{TransactionName, has_shape_of_bic, normal_agent};
+
+fn hashed(text: &str) -> Reference {
+    Reference(*Hash::raw(text.as_bytes()).0.first_chunk().expect("a hash has 32 bytes"))
+}

@@ -1,0 +1,93 @@
+//! The name of a transaction with no UETR: its debtor agent, a slash and its `TxId`.
+
+use itertools::Itertools;
+use keyturn_chain::Reference;
+
+use crate::{ReferenceText, hashed};
+
+/// The codes of ISO 3166-1, and Kosovo's in BICs. All clients must agree on them.
+const COUNTRIES: &str = "\
+    AD AE AF AG AI AL AM AO AQ AR AS AT AU AW AX AZ BA BB BD BE BF BG BH BI BJ BL BM BN BO BQ \
+    BR BS BT BV BW BY BZ CA CC CD CF CG CH CI CK CL CM CN CO CR CU CV CW CX CY CZ DE DJ DK DM \
+    DO DZ EC EE EG EH ER ES ET FI FJ FK FM FO FR GA GB GD GE GF GG GH GI GL GM GN GP GQ GR GS \
+    GT GU GW GY HK HM HN HR HT HU ID IE IL IM IN IO IQ IR IS IT JE JM JO JP KE KG KH KI KM KN \
+    KP KR KW KY KZ LA LB LC LI LK LR LS LT LU LV LY MA MC MD ME MF MG MH MK ML MM MN MO MP MQ \
+    MR MS MT MU MV MW MX MY MZ NA NC NE NF NG NI NL NO NP NR NU NZ OM PA PE PF PG PH PK PL PM \
+    PN PR PS PT PW PY QA RE RO RS RU RW SA SB SC SD SE SG SH SI SJ SK SL SM SN SO SR SS ST SV \
+    SX SY SZ TC TD TF TG TH TJ TK TL TM TN TO TR TT TV TW TZ UA UG UM US UY UZ VA VC VE VG VI \
+    VN VU WF WS XK YE YT ZA ZM ZW";
+/// Where a BIC has its country.
+const COUNTRY: std::ops::Range<usize> = 4..6;
+/// The longest agent and `TxId` in a message.
+const MAX_CHARS: usize = 35;
+const HEAD_OFFICE: &str = "XXX";
+
+/// An agent as someone has spelt it, and a `TxId`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct TransactionName<'a> {
+    agent: &'a str,
+    id: &'a str,
+}
+
+impl<'a> TransactionName<'a> {
+    /// `None` unless a message can name a transaction so.
+    pub fn new(agent: &'a str, id: &'a str) -> Option<Self> {
+        let (agent, id) = (agent.trim(), id.trim());
+        let fits = |part: &str| (1..=MAX_CHARS).contains(&part.chars().count());
+        (fits(agent) && fits(id) && !id.eq_ignore_ascii_case("NOTPROVIDED"))
+            .then_some(Self { agent, id })
+    }
+
+    /// Its one right spelling. A `TxId` need not be ASCII, so this may be a text that nobody can type.
+    pub fn text(&self) -> ReferenceText {
+        ReferenceText::unchecked(format!("{}/{}", normal_agent(self.agent), self.id))
+    }
+
+    pub fn reference(&self) -> Reference {
+        self.under(&normal_agent(self.agent))
+    }
+
+    /// Whether its agent is a BIC of a real country, which few other texts look like.
+    pub fn has_bic(&self) -> bool {
+        let agent = self.agent.to_ascii_uppercase();
+        has_shape_of_bic(&agent) && COUNTRIES.contains(&agent[COUNTRY])
+    }
+
+    /// The reference that a gateway [claims](crate::Claim) for it: that of the agent as it is spelt,
+    /// with a head office's BIC in eight letters. `None` if that is the right spelling.
+    pub fn claimed(&self) -> Option<Reference> {
+        Some(self.under(self.short_agent())).filter(|it| *it != self.reference())
+    }
+
+    /// The references of the other spellings under which an earlier release is likely to have paid it.
+    pub fn other_spellings(&self) -> Vec<Reference> {
+        let (short, right) = (self.short_agent(), normal_agent(self.agent));
+        let cased =
+            [short.to_ascii_uppercase(), short.to_ascii_lowercase(), right.to_ascii_lowercase()];
+        let agents = [short, self.agent].into_iter().chain(cased.iter().map(String::as_str));
+        agents.filter(|it| *it != right).unique().map(|it| self.under(it)).collect()
+    }
+
+    fn short_agent(&self) -> &'a str {
+        let is_same = |short: &&str| normal_agent(short) == normal_agent(self.agent);
+        self.agent.get(..8).filter(is_same).unwrap_or(self.agent)
+    }
+
+    fn under(&self, agent: &str) -> Reference {
+        hashed(&[agent, "/", self.id].concat())
+    }
+}
+
+/// A BIC or a member id in capitals. A BIC of eight letters names the head office. It never stands for
+/// other branches, since banks that share a service centre differ only there.
+pub fn normal_agent(id: &str) -> String {
+    let id = id.to_ascii_uppercase();
+    if id.len() == 8 && has_shape_of_bic(&id) { id + HEAD_OFFICE } else { id }
+}
+
+/// `id` is in capitals.
+pub fn has_shape_of_bic(id: &str) -> bool {
+    matches!(id.len(), 8 | 11)
+        && id.bytes().all(|it| it.is_ascii_alphanumeric())
+        && id[COUNTRY].bytes().all(|it| it.is_ascii_uppercase())
+}

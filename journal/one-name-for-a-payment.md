@@ -1,0 +1,60 @@
+# One name for a payment
+
+A trial of release 0.4.1 as a member bank found four faults with one cause: five places derived a payment's name, and each guarded against the others.
+
+- The memo of a pacs.008 had an unsalted hash of the customers' names and IBANs. A reader with no wallet found one person's salaries.
+- That mark covered either `EndToEndId` or the customers. A second creditor under one `TxId` and `EndToEndId` got `ACSC`, and was not paid. So did a transaction whose reference a JSON payment had.
+- Only the gateway knew that `AAAADEFF/TX-1` and `AAAADEFFXXX/TX-1` are one name. The command line and the libraries paid both, or showed [the claim](claims-of-transactions.md) as a rejected payment.
+- The gateway's guard read every node's log twice for each request with a slash. At 1,000 a second, `inv/7` waited 48 s.
+
+## The name
+
+The crate `names` and Python's `references` now say what a text names, and both are held to `golden/spellings.json`. The run that signs applies it, so no route has a guard of its own.
+
+| For another spelling of a transaction's name | Verdict |
+|---|---|
+| Hash the right spelling in its place | A gateway of 0.4.1 beside it hashes the text as given, so a retry there pays again |
+| Pay it after a read, as 0.4.1 did | A read misses an order that is under way, and the transaction cannot look for all 2,304 spellings afterwards |
+| Refuse it at once | Its caller mends the text of a payment that is made, and may pay again |
+| Look it up, and refuse it if it is unpaid | Chosen. No new order has a wrong spelling, so only earlier releases leave any |
+
+Only a BIC with a real country makes a text such a name. That spares `inv/7` and `invoices/7`, though not `customer/7`, which would be a bank in Oman.
+A member id looks like any word, so its other spellings are ordinary references. The one in its message is still claimed, and clients follow a claim to its transaction.
+
+## Finding the other spellings
+
+| Option | Verdict |
+|---|---|
+| Ask every node's log for each request | This was the fault. A node answers "absent" only after its read barrier, and the slowest node sets the pace |
+| Ask the log once for each bulk | Three look-ups for each payment at every node, and a liar can hide an entry. It remains for an account with no index, and waits for half the nodes |
+| The account's index as it is, up to 2 s old | It misses what a gateway of 0.4.1 has just paid, which that release's read found |
+| The index, brought up to the present | Chosen. The gateway reads its statement anyway. Bulks that wait together share one proof of the account, from the quicker half of the nodes |
+
+A lasting account's index lived only on disk, and a dated one's in memory too. Both now use the latter's code, and no search waits for a write.
+A spelling in quotes needs no present index from protocol version 6 on, since release 0.4.0 cannot follow that. So a plain payment on an upgraded network waits for no read.
+
+The index also has the references that the account has received, so that a look-up calls none of those `unpaid`. Release 0.4.1's lacks them, so the new one has another directory. It starts from the old one only if nodes have pruned the statement.
+
+## The commitment
+
+| For the memo | Verdict |
+|---|---|
+| Keep the short mark, and key it | Eight digits are too few for version 7, whose receiver checks a message against the commitment |
+| A new sign before the hash | Release 0.4.1 then fails to read the memo, and calls any transaction of that amount and receiver settled |
+| `#` and 32 digits | Release 0.4.1 takes that for another `EndToEndId`, and rejects the resend of a paid transaction with no UETR |
+| `~` and 32 digits | Chosen. Release 0.4.1 cannot match it, and answers 409 |
+
+The salt is an HMAC of the sender and the reference under the bank's secret. So every copy of a gateway makes the same order, and showing one salt opens no other commitment.
+A secret that derived from the account's keys would change with them, and keys in a token give none.
+
+The commitment covers every element but a listed few, so an element that a later ISO version adds is covered too. The settlement date was the hard case. A bank may date a resend anew, but a `TxId` need be unique only for a time, and next month's rent can differ in nothing else.
+So the date is free under a UETR, and covered without one. The wrong guess then costs a 409, and never a wrong `ACSC`.
+
+Only another amount still gives `AM05`. Release 0.4.1 also rejected another bank, which took the directory to judge. Any difference may be a mended field of a paid transaction, and a bank refunds its customer on `RJCT`.
+
+## What remains
+
+- A mark of release 0.4.1 that matches keeps `ACSC`, since each resend across the upgrade would otherwise get 409. It still covers too little, and the memos that it wrote stay public.
+- A transaction looks for its BIC as the message spells it, in capitals and in small letters. It misses a payment that an earlier release made in another mix of cases, or with a space at the slash.
+- A payment under a member id in small letters no longer meets a transaction whose message spelt it otherwise, or which release 0.4.0 paid with no claim.
+- Claims still double the orders of a transaction from a head office. They can go once a protocol version shuts out the clients that pay under any spelling.
