@@ -122,6 +122,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [judging](judging.md) | A judge that ends soon after a run on many machines, and runs that follow one another |
 | [national-run](national-run.md) | Lattice payments at a nation's rate on 150 machines, and 500 validators |
 | [measuring-0.4](measuring-0.4.md) | The cost of the clearing ledger, a large state, quick blocks, halts, and why acceptances missed their blocks |
+| [where-the-time-goes](where-the-time-goes.md) | The main job and the national run at full size, beside their limits |
 | [timeline](timeline.md), [whole-machine](whole-machine.md) | Where a block's time goes, and a machine's |
 | [throughput](throughput.md), [capacity](capacity.md) | What real nodes carry, and how they take an overload |
 | [payment-cost](payment-cost.md) | What a payment costs a validator, and why it is hardly less than in 0.3 |

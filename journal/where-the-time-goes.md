@@ -1,0 +1,66 @@
+# Where the time goes
+
+This entry holds one table for each state of the path, at full size. The work that follows a table is chosen from it.
+
+## Release 0.4.1
+
+These are runs of 4fdc2947 on 2027-01-10, made before the work on 0.5 began. Each is one run, on 150 separate AMD EPYC machines with IFMA, in four regions that are 80 ms apart, with links of 1 Gbit/s.
+The machines' traffic went through tunnels on the same cores, and their hosts had other tenants.
+
+The *main job* is the whole migration run: 600 s, eight waves and both activations. The others took 90 s, with one killed wave and the hybrid activation. In all four, every payment got a verified receipt.
+Only the first two were audited, and they lost nothing. The judges of the other two were stopped after 100 s.
+
+### The waits, beside the limit
+
+The limit of a p99 is the block's interval and six hops of 40 ms: to the entry node, the batch, the proposal, two rounds of votes, and the answer. For the payment at the 99th percentile, the interval is 495 ms.
+The limit of the rate is by what one link carries, or by what the cores verify and execute at 0.4.1's cost.
+
+| | The main job | Lattice accounts | National, signed singly | National, bulks of 256 |
+|---|---|---|---|---|
+| Cores; payments a second | 1; 3,000 | 1; 3,000 | 4; 12,000 | 4; 150,000 |
+| The typical wait | 593 ms | 867 ms | 1.5 to 1.8 s | 0.94 s |
+| The slowest 1% | 878 ms | 2,382 ms | 5.6 to 6.7 s; 24 s at the busiest entry node | 1.6 s |
+| The same in the worst ten seconds | 1,243 ms | 2,873 ms | 6.6 to 33 s | 1.8 s |
+| The limit of the p99 | 735 ms | 735 ms | 735 ms | 735 ms |
+| The p99 as a multiple of that | 1.2 | 3.2 | 7.6 to 33 | 2.2 |
+| The limit of the rate: link; cores | | 36,000; 4,800 | 36,000; 29,000 | 1,400,000; 580,000 |
+| A wave votes again: half; 90%; the last | 4.9; 6.1; 11.3 s | 9.7; 11.9; 12.5 s | 7.7; 12.8; 25.6 s | 24 of 44 took over 36 s |
+
+### The phases, while a wave is down
+
+Times are ms after the median block was due, when half; 90%; and the last of the machines had finished. Each machine counts from its own due time.
+
+| Phase (limit) | The main job | Lattice accounts | Singly | Bulks |
+|---|---|---|---|---|
+| Has the draft and its batches (40) | 49; 52; 59 | 135; 157; 189 | 93; 218; 454 | 117; 127; 137 |
+| Has verified and executed (40) | 65; 75; 111 | 155; 179; 351 | 123; 284; 608 | 173; 199; 364 |
+| Sends prepare (40) | 66; 78; 113 | 156; 181; 281 | 125; 289; 549 | 174; 201; 304 |
+| Sends commit (80) | 136; 142; 166 | 329; 366; 444 | 586; 631; 720 | 332; 348; 419 |
+| Has the certificate (120) | 198; 203; 222 | 483; 498; 559 | 751; 785; 897 | 437; 457; 516 |
+| Has stored the block (120) | 207; 215; 248 | 496; 522; 614 | 770; 812; 1,168 | 451; 478; 589 |
+| The long tail of prepare, from 90% to the last | 35 | 100 | 260 | 103 |
+| Blocks a second | 2.00 | 1.72 | 1.03 | 1.81 |
+
+### What the machines did, and why the last were last
+
+| The median machine's cores | The main job | Lattice accounts | Singly | Bulks |
+|---|---|---|---|---|
+| Computing in the node | 16% | 38% | 32% | 19% |
+| Sending, and all else outside the node | 17% | 25% | 11% | 7% |
+| Withheld by the host: the median; the worst | 1%; 25% | 6%; 38% | 7%; 53% | 8%; 61% |
+| Idle | 66% | 31% | 50% | 66% |
+| Time in which the signing record was being synced | 1% | 5% | 9% | 4% |
+| The longest wait was for (inferred from the phases) | The next due time | Others' votes | The slowest prepares | The slowest prepares |
+| The last tenth to prepare lost most to: batches; executing | 12%; 84% | 52%; 45% | 72%; 27% | 13%; 86% |
+| Cores that their hosts withheld | 0.06 | 0.09 | 0.82 | 1.24 |
+| The share of those places that 15 machines took | 39% | 32% | 38% | 49% |
+
+### What we concluded
+
+- **The main job is near its limit,** and most of its wait is the interval. Only shorter blocks gain much there.
+- **Under load the machines wait, so their coordination must change.** With 29% of the weight down, a quorum needs 95% of the rest, so the long tail is the block's time.
+  At 12,000 a second that tail is mostly late batches. So lateness must cause no more bytes: one flow control, and no resends.
+- **Votes wait behind payments.** A round of commit votes does no work on payments, and takes 62 ms in the main job but 105 to 165 under load. So votes get their own connection, thread and file.
+- **In bulks the tail is execution on machines whose hosts withhold a core.** So less work must lie between the draft and the vote.
+- **A returning validator is too slow for waves that come every minute.** In bulks, the next wave would have halted the chain.
+- **The busiest entry node starved while the chain carried the whole rate.** Its client resent 436,000 times for 420,000 payments.
