@@ -20,7 +20,7 @@ BINARY = Path(os.environ.get("KEYTURN_BIN", REPOSITORY / "target/debug/keyturn")
 
 class LocalNetwork:
     def __init__(
-        self, directory: Path, *options: str, version: int, window_blocks: int = 200
+        self, directory: Path, *options: str, version: int | None = None, window_blocks: int = 200
     ) -> None:
         self.directory = directory
         self.run(
@@ -31,7 +31,7 @@ class LocalNetwork:
             "--block-ms=100",
             "--epoch-blocks=20",
             f"--window-blocks={window_blocks}",
-            f"--protocol-version={version}",
+            *([f"--protocol-version={version}"] if version else []),
             *options,
         )
         self.genesis = Genesis.load(directory / "net/genesis.json")

@@ -24,7 +24,7 @@ from test_payments import wait_for
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
-    with LocalNetwork(tmp_path_factory.mktemp("net"), "--validators=1", version=5).running() as it:
+    with LocalNetwork(tmp_path_factory.mktemp("net"), "--validators=1").running() as it:
         yield it
 
 

@@ -32,8 +32,6 @@ from keyturn.encoding import decode, decode_frames, encode
 from local_network import Counter, Gone, Meddler, without_index
 from test_payments import wait_for
 
-VERSION = 5
-
 
 @pytest.fixture(scope="module")
 def issuer(network):

@@ -8,7 +8,6 @@ import pytest
 from keyturn import Invalid, KeyFileError, Payment, Signer, Wallet
 from test_payments import wait_for
 
-VERSION = 5
 NAMES = ("OLD-0", "OLD-19", "LATE", "LAST")
 HARMS = ("start", "middle", "end", "cut", "empty", "older")
 # For each file, the harms that may stop a payment, and the words of the remedy.

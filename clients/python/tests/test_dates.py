@@ -14,8 +14,6 @@ from local_network import Counter, Meddler
 from test_failover import change
 from test_payments import wait_for
 
-VERSION = 5
-
 
 def moment(time_ms):
     return datetime(1970, 1, 1, tzinfo=UTC) + timedelta(milliseconds=time_ms)

@@ -19,8 +19,6 @@ from keyturn import (
     verify_history,
 )
 
-VERSION = 5
-
 
 def test_receipts_history_and_checkpoints_span_three_eras(network, client, bank, shop, tmp_path):
     receipts = [client.pay(bank, shop, 1, "classical")]

@@ -14,8 +14,6 @@ from keyturn import Client, NodeError, Outcome, Receipt, Timeout, decode, encode
 from keyturn.accounts import AccountProof, StatementPage
 from local_network import Meddler
 
-VERSION = 5
-
 
 def change(answer, field, kind, how):
     if "results" in answer:

@@ -41,7 +41,7 @@ WINDOW = 200
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
     directory = tmp_path_factory.mktemp("net")
-    with LocalNetwork(directory, "--validators=1", version=5, window_blocks=WINDOW).running() as it:
+    with LocalNetwork(directory, "--validators=1", window_blocks=WINDOW).running() as it:
         yield it
 
 
@@ -135,9 +135,7 @@ def test_all_calls_agree_on_payments_under_the_floor_beside_others_holds(
 
 @pytest.mark.usefixtures("either_guard")
 def test_a_rival_with_another_time_ends_the_call_though_other_nodes_are_busy(tmp_path):
-    with LocalNetwork(
-        tmp_path, "--validators=1", version=5, window_blocks=3000
-    ).running() as network:
+    with LocalNetwork(tmp_path, "--validators=1", window_blocks=3000).running() as network:
         dated, created = (
             Wallet.create(tmp_path / "dated", "classical", dated=True),
             datetime.now(UTC),

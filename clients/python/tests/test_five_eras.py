@@ -19,7 +19,6 @@ from keyturn import (
 )
 from local_network import LocalNetwork
 
-VERSION = 5
 FAST, SMALL = "slh-dsa-sha2-128f", "slh-dsa-sha2-128s"
 ERAS = ["ed25519", "ed25519+ml-dsa-65", "ml-dsa-65", f"ml-dsa-65+{FAST}", FAST]
 

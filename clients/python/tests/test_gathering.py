@@ -12,8 +12,6 @@ from keyturn import Conflict, Invalid, Payment, Reason, Timeout
 from keyturn.sending import Sending
 from local_network import Counter
 
-VERSION = 5
-
 
 class Held(Counter):
     """Lets no request pass until it is released."""

@@ -21,7 +21,7 @@ from keyturn import (
 from local_network import Counter
 from test_inputs import GENESIS
 
-VERSION = 4
+pytestmark = pytest.mark.versions(4, None)
 
 
 class Ports(Counter):
@@ -50,6 +50,7 @@ def in_a_child(work):
 
 
 @pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
+@pytest.mark.versions(4)
 def test_a_child_uses_neither_the_sockets_nor_the_locks_of_its_parent(network, bank, shop):
     def pay():
         inherited, transport.ports = transport.ports, set()

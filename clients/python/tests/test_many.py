@@ -10,8 +10,6 @@ import pytest
 from keyturn import Invalid, Payment, Wallet
 from local_network import Counter
 
-VERSION = 5
-
 
 class Interrupter(httpx.HTTPTransport):
     """Sends Ctrl-C at the first payment, and lets each go on only when `opened` is set."""

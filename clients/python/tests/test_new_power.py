@@ -15,7 +15,7 @@ KINDS = {"lasting": {}, "dated": {"dated": True}, "dollars": {"asset": "USD"}}
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
-    with LocalNetwork(tmp_path_factory.mktemp("net"), "--validators=1", version=5).running() as it:
+    with LocalNetwork(tmp_path_factory.mktemp("net"), "--validators=1").running() as it:
         yield it
 
 

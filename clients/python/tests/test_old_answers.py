@@ -24,9 +24,10 @@ from local_network import Counter, Gone, Meddler, Replayer
 from test_payments import wait_for
 from test_sent_record import copy
 
-VERSION = 4
+pytestmark = pytest.mark.versions(4, None)
 
 
+@pytest.mark.versions(4)
 def test_a_live_draft_is_not_called_void_by_a_node_that_is_behind(network, client, bank, shop):
     behind = Replayer(network, bank.account)
     client.pay(bank, shop, 1, "FIRST")
@@ -40,6 +41,7 @@ def test_a_live_draft_is_not_called_void_by_a_node_that_is_behind(network, clien
         assert gateway.submit_draft(draft)[0].settled
 
 
+@pytest.mark.versions(4)
 def test_a_draft_is_undecided_while_no_node_shows_what_came_before_it(network, client, bank, shop):
     draft = client.draft(bank, [Payment(shop, 1, "SECOND")], valid_hours=1)
     to_come = replace(draft, after=bytes([1]) * 32, history=None)
@@ -221,6 +223,7 @@ def first_node(network, transport, **options):
     )
 
 
+@pytest.mark.versions(4)
 def test_a_repeated_list_fetches_no_receipt_until_its_proof_is_used(network, client, bank, shop):
     payments = [Payment(shop, number % 3, f"PAY-{number}") for number in range(256)]
     first = client.pay_many(bank, payments)

@@ -35,7 +35,7 @@ from keyturn.keys import PublicKey
 from local_network import LocalNetwork
 
 
-@pytest.fixture(scope="module", params=[4, 5])
+@pytest.fixture(scope="module", params=[4, None])
 def network(request, tmp_path_factory):
     with LocalNetwork(tmp_path_factory.mktemp("network"), version=request.param).running() as it:
         yield it

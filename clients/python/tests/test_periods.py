@@ -17,8 +17,6 @@ from keyturn.times import end_ms, first_height_at, lowest_height_at, start_ms
 from local_network import Replayer
 from test_dates import moment
 
-VERSION = 5
-
 
 def zone(rule):
     """From a POSIX rule, so that no test needs the system's zone files."""

@@ -11,7 +11,7 @@ from keyturn import NodeError, Payment, ReceiptsPruned, Wallet
 from local_network import LocalNetwork
 
 
-@pytest.fixture(scope="module", params=[3, 4])
+@pytest.fixture(scope="module", params=[3, 4, None])
 def network(request, tmp_path_factory):
     options = ("--validators=1", "--body-blocks=1")
     network = LocalNetwork(
@@ -28,6 +28,7 @@ def prune(network, client):
         network.run("load", "--rate=50000", "--seconds=2", "--bulk=256", "--timeout=300")
 
 
+@pytest.mark.parametrize("network", [3, 4], indirect=True)
 def test_a_wallet_never_repeats_what_it_has_sent_whatever_since_says(
     network, client, shop, tmp_path
 ):

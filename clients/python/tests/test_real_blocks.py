@@ -28,9 +28,10 @@ from keyturn.sent import ZERO, Sent, link
 from keyturn.transfers import LONG_WINDOWS
 from local_network import LocalNetwork
 
-VERSION = 4
+pytestmark = pytest.mark.versions(4, None)
 
 
+@pytest.mark.versions(4)
 def test_rival_orders_take_effect_only_as_the_specification_says(network, client, bank, tmp_path):
     random, genesis = Random(4), network.genesis
     holders = [Wallet.create(tmp_path / it, it) for it in ("classical", "hybrid", "lattice")]
@@ -90,6 +91,7 @@ def test_rival_orders_take_effect_only_as_the_specification_says(network, client
 
 
 @pytest.mark.parametrize(("threshold", "count"), [(5, 6), (6, 6), (1, 7)])
+@pytest.mark.versions(4)
 def test_the_chain_and_the_client_agree_on_which_holders_fit(
     network, client, bank, threshold, count
 ):
@@ -106,6 +108,7 @@ def test_the_chain_and_the_client_agree_on_which_holders_fit(
         assert client.receipt(order.id, allow_rejected=True).reason is Reason.BAD_KEYS
 
 
+@pytest.mark.versions(4)
 def test_holders_that_fit_only_under_version_5_are_refused_before_signing(client, bank, tmp_path):
     joint = Joint.of(6, (Wallet.create(tmp_path / str(it), "ml-dsa-87").keys for it in range(6)))
     with pytest.raises(Invalid, match="do not fit"):
@@ -116,7 +119,7 @@ def test_holders_that_fit_only_under_version_5_are_refused_before_signing(client
 
 
 def test_notices_and_bulks_with_details_are_signed_as_version_5_says(tmp_path):
-    network = LocalNetwork(tmp_path, "--validators=1", version=5)
+    network = LocalNetwork(tmp_path, "--validators=1")
     with network.running(), network.client() as client:
         bank, genesis = network.fund(tmp_path / "bank"), network.genesis
         network.enact("--block-ms=120")

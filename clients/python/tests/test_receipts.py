@@ -6,8 +6,6 @@ import pytest
 
 from keyturn import Invalid, Reason, Rejected, Verifier
 
-VERSION = 5
-
 
 def test_the_receipt_of_a_rejected_payment_raises_unless_that_is_allowed(
     network, client, bank, shop

@@ -11,8 +11,9 @@ from keyturn.references import known_as
 from local_network import REPOSITORY
 from test_payments import signed
 
-VERSION = 4
 CASES = json.loads((REPOSITORY / "golden/references.json").read_bytes())
+
+pytestmark = pytest.mark.versions(4, None)
 
 
 def hashed(text):
@@ -30,6 +31,7 @@ def test_a_text_has_the_reference_and_the_former_spellings_that_its_case_lists(c
     assert sorted(former) == sorted(map(hashed, case["former"]))
 
 
+@pytest.mark.versions(4)
 def test_what_release_0_1_paid_with_white_space_is_not_paid_again(network, client, bank, shop):
     names = ["INV-8\n", "\tINV-9", "INV-10 "]
     first = [client.pay(bank, shop, 1, hashed(name)).order.id for name in names]
@@ -43,6 +45,7 @@ def test_what_release_0_1_paid_with_white_space_is_not_paid_again(network, clien
     assert client.account(bank.account).balance == 997
 
 
+@pytest.mark.versions(4)
 def test_a_uuid_pays_once_in_any_spelling_also_after_a_hashed_payment(client, bank, shop):
     new, old = uuid4(), uuid4()
     hashed = sha256(str(old).upper().encode()).digest()[:16]

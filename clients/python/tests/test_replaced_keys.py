@@ -9,8 +9,6 @@ import pytest
 
 from keyturn import Client, KeyFileError, NodeError, Signer, Wallet
 
-VERSION = 5
-
 
 def test_no_account_is_given_the_keys_that_a_holder_has_replaced(network, client, tmp_path):
     ann, bob = (Wallet.create(tmp_path / name, "classical") for name in ("ann", "bob"))

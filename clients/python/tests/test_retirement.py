@@ -3,8 +3,6 @@
 from keyturn.controls import Parameters, Proposal, Retire, RetiredAccounts
 from test_real_blocks import bodies
 
-VERSION = 5
-
 
 def test_a_client_follows_a_retirement_and_believes_the_freeze_after_it(network, client, tmp_path):
     suites = ("lattice", "hybrid", "ml-dsa-87")

@@ -10,7 +10,7 @@ from local_network import LocalNetwork
 
 
 def test_a_remembered_anchor_does_not_vouch_for_a_history_that_lacks_its_checkpoint(tmp_path):
-    network, home = LocalNetwork(tmp_path, "--validators=1", version=5), tmp_path / "net/node0"
+    network, home = LocalNetwork(tmp_path, "--validators=1"), tmp_path / "net/node0"
     backup = shutil.copytree(home, tmp_path / "backup")
     with network.running():
         network.run("transfer", "--from=test:0", "--to=test:1", "--amount=1")

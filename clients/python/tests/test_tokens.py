@@ -12,7 +12,6 @@ import pytest
 from keyturn import KeyFileError, Wallet
 from local_network import BINARY, REPOSITORY
 
-VERSION = 4
 MODULE, PIN = os.environ.get("KEYTURN_PKCS11_MODULE", ""), "a pin for tests"
 # The token's library reads its settings once, and needs its own OpenSSL, so it gets a new process.
 PROGRAM = """

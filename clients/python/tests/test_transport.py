@@ -10,8 +10,6 @@ import pytest
 
 from keyturn import Client, KeyturnError, NodeError, Timeout
 
-VERSION = 5
-
 
 class Refuser(BaseHTTPRequestHandler):
     def do_CONNECT(self):

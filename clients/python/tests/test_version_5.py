@@ -40,7 +40,7 @@ from test_pruning import prune
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
     directory = tmp_path_factory.mktemp("network")
-    with LocalNetwork(directory, "--validators=1", version=5, window_blocks=60).running() as it:
+    with LocalNetwork(directory, "--validators=1", window_blocks=60).running() as it:
         yield it
 
 
@@ -120,7 +120,7 @@ def check_the_commands_proof_from_the_log(network, bank, shop, file):
 
 def test_a_node_that_has_pruned_everything_proves_the_first_outcome(tmp_path):
     options = ("--validators=1", "--body-blocks=1")
-    network = LocalNetwork(tmp_path, *options, version=5, window_blocks=100)
+    network = LocalNetwork(tmp_path, *options, window_blocks=100)
     with network.running(), network.client() as client:
         bank, shop = network.fund(tmp_path / "bank"), network.fund(tmp_path / "shop").account
         payments = [Payment(shop, 90, f"PAY-{n}", f"memo {n}") for n in range(10)]
