@@ -50,7 +50,7 @@ impl Network {
 
     /// A network of version 5 whose quorum looks nothing up, and whose references repeat after `period` blocks.
     pub fn forgetting_after(period: u64, blocks: u64) -> Self {
-        Self::of((ProtocolVersion::V5, period), blocks, 1, |_, _| ())
+        Self::of((ProtocolVersion::usual(), period), blocks, 1, |_, _| ())
     }
 
     fn of(

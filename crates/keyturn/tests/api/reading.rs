@@ -108,7 +108,8 @@ async fn every_described_route_answers_as_described() {
 
 #[tokio::test]
 async fn any_open_holds_get_one_proof_of_which_nothing_can_change() {
-    let net = Net::up(&Init { protocol_version: Some(ProtocolVersion::V5), ..settings(1) }).await;
+    let net =
+        Net::up(&Init { protocol_version: Some(ProtocolVersion::usual()), ..settings(1) }).await;
     let (receiver, amount) = (net.accounts.id(0), Amount(1));
     let action = || Action::Hold { receiver, amount, blocks: 5_000, terms: None };
     let hold = |number| net.sign(1, Order { action: action(), ..net.order(1, 0, 1, number) });

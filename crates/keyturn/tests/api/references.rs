@@ -30,7 +30,7 @@ fn version(version: ProtocolVersion, validators: usize) -> Init {
 }
 
 fn pruning(validators: usize) -> Init {
-    Init { body_blocks: Some(1), ..version(ProtocolVersion::V5, validators) }
+    Init { body_blocks: Some(1), ..version(ProtocolVersion::usual(), validators) }
 }
 
 /// An attempt at `order` that outlives any test. Each `attempt` has another id.
@@ -111,7 +111,7 @@ fn riddle(path: &Path) {
 
 #[tokio::test]
 async fn a_repeat_after_the_window_gets_the_first_outcome_and_a_rejection_stays_final() {
-    let net = Net::up(&version(ProtocolVersion::V5, 1)).await;
+    let net = Net::up(&version(ProtocolVersion::usual(), 1)).await;
     let (payment, overdraft) = (net.order(0, 1, 5, 1), net.order(1, 0, BALANCE + 1, 1));
     entry(&net, 0, &payment).await.assert_error(404, "not_found");
     let rejected = send(&net, 0, &net.sign(1, long(&overdraft, 0))).await.ok();
@@ -134,7 +134,7 @@ async fn a_repeat_after_the_window_gets_the_first_outcome_and_a_rejection_stays_
 
 #[tokio::test]
 async fn one_request_proves_many_references_under_one_header() {
-    let net = Net::up(&version(ProtocolVersion::V5, 1)).await;
+    let net = Net::up(&version(ProtocolVersion::usual(), 1)).await;
     let (sender, reference) = (net.accounts.id(0), |number: u128| Reference(number.to_be_bytes()));
     let asked = Vec::from_iter((0..2500).map(reference));
     let used = Vec::from_iter(asked.iter().copied().skip(3).step_by(10));

@@ -14,7 +14,7 @@ use crate::support::{BINARY, Sandbox, quick, reason, until, wait_blocks};
 
 pub fn of_version_5(validators: usize, epoch_blocks: u64) -> Init {
     Init {
-        protocol_version: Some(ProtocolVersion::V5),
+        protocol_version: Some(ProtocolVersion::usual()),
         epoch_blocks: Some(epoch_blocks),
         ..quick(validators)
     }

@@ -103,7 +103,7 @@ fn version_5_dates_the_first_payment_rightly_after_a_launch_that_is_years_late()
 fn statements_by_date_list_each_payment_once_after_the_time_was_set_back() {
     const DAY_MS: u64 = 86_400_000;
     let (sandbox, start_ms) = (Sandbox::new(), now_ms());
-    let init = Init { protocol_version: Some(ProtocolVersion::V5), ..quick(4) };
+    let init = Init { protocol_version: Some(ProtocolVersion::usual()), ..quick(4) };
     let net = sandbox.network(&init);
     let pay = |name: &str| sandbox.ok(&format!("{PAY}-{name}"));
     let before = pay("before");

@@ -95,5 +95,5 @@ fn on_version_4_it_needs_no_operator_after_any_kill() {
 #[test]
 #[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
 fn on_version_5_it_needs_no_operator_after_any_kill_and_only_its_signers_start_takes_a_claim() {
-    outlasts_every_kill(ProtocolVersion::V5);
+    outlasts_every_kill(ProtocolVersion::usual());
 }

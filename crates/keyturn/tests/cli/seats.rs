@@ -15,7 +15,7 @@ fn holds_seat(net: &Localnet, node: usize) -> bool {
 }
 
 fn seated(sandbox: &Sandbox) -> Localnet {
-    let (protocol_version, epoch_blocks) = (Some(ProtocolVersion::V5), Some(EPOCH));
+    let (protocol_version, epoch_blocks) = (Some(ProtocolVersion::usual()), Some(EPOCH));
     let net = sandbox.network(&Init { protocol_version, epoch_blocks, ..quick(4) });
     until("all hold their seats", || (0..4).all(|node| holds_seat(&net, node)));
     net

@@ -71,7 +71,7 @@ impl Setup {
             operators: validators,
             epoch_blocks: 10,
             window_blocks: 30,
-            version: ProtocolVersion::FIRST,
+            version: ProtocolVersion::usual(),
             skip_blocks: executor::Settings::default().skip_blocks,
             schemes: Schemes::StandIn,
             latency: Duration::from_millis(40),

@@ -17,15 +17,16 @@ use super::operators::Goal;
 use super::rng::SimRng;
 use super::{Seed, Simulation};
 
-/// The version of a genesis that is not of the first one.
-pub fn draw_later_genesis(seed: Seed) -> ProtocolVersion {
-    let version = match SimRng::new(seed).fork().fork().index(10) {
-        0..3 => ProtocolVersion::V3,
-        3..7 => ProtocolVersion::V4,
-        7..9 => ProtocolVersion::V5,
+/// Two versions for a genesis, of which a run takes one. So seven runs in ten begin as a new network does.
+pub fn draw_genesis_versions(seed: Seed) -> [ProtocolVersion; 2] {
+    let other = match SimRng::new(seed).fork().fork().index(10) {
+        0..3 => ProtocolVersion::FIRST,
+        3 => ProtocolVersion::V3,
+        4 => ProtocolVersion::V4,
+        5 => ProtocolVersion::V5,
         _ => ProtocolVersion::usual(),
     };
-    version.min(ProtocolVersion::usual())
+    [ProtocolVersion::usual(), other.min(ProtocolVersion::usual())]
 }
 
 impl Simulation {

@@ -2,7 +2,7 @@
 
 use keyturn_chain::control::view::Stage;
 use keyturn_chain::{Height, ValidatorId};
-use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
+use keyturn_crypto::{Scheme, Suite};
 use keyturn_lab::sim::{Effect, Group, Rule, Setup, Simulation};
 use keyturn_protocol::{Consensus, Message};
 
@@ -14,8 +14,7 @@ const ACTIVATION: Height = Height(2 * EPOCH);
 const CUT_OFF: Height = Height(ACTIVATION.0 - EPOCH / 2);
 
 fn of_version_5(seed: u64, weights: Vec<u64>) -> Simulation {
-    let setup =
-        Setup { version: ProtocolVersion::V5, epoch_blocks: EPOCH, ..Setup::new(weights.len()) };
+    let setup = Setup { epoch_blocks: EPOCH, ..Setup::new(weights.len()) };
     running_with(seed, Setup { weights, ..setup })
 }
 

@@ -7,7 +7,7 @@ use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Simulation};
 use keyturn_protocol::Standing;
 use keyturn_storage::{ChainReader, Proofs};
 
-use super::{VERSION, running, setup};
+use super::{running, setup};
 use crate::{is_waiting, seconds};
 
 #[test]
@@ -204,7 +204,7 @@ fn a_node_that_has_restarted_reports_ready_only_once_it_votes() {
     network.wait_for(|network| is_waiting(network, 3));
     // Only further answers could show that no copy of it runs.
     network.impose(Rule::lose(0..3, 3).of_kinds([Kind::Recovery]));
-    if VERSION.has(keyturn_crypto::Rule::Seats) {
+    if crate::has_seats(&setup(4)) {
         // Its claim is on its way, and needs no answers.
         network.wait_for(|network| {
             assert!(network.governance().pending.unwrap().ready_weight.0 <= 3);
@@ -222,7 +222,7 @@ fn a_node_that_has_stopped_signing_does_not_report_ready() {
     let mut network = running(7, 4);
     network.register_keys(0..4, Scheme::ML_DSA_65);
     let copy = network.add_twin(3);
-    if VERSION.has(keyturn_crypto::Rule::Seats) {
+    if crate::has_seats(&setup(4)) {
         // Or it could claim the seat before any peer has a vote that it lacks.
         network.run_until(network.height() + 2);
     }

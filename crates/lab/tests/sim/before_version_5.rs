@@ -9,9 +9,10 @@ use keyturn_crypto::{ProtocolVersion, Scheme};
 use keyturn_lab::sim::{Effect, Rule, Seed, Setup, Simulation};
 use keyturn_protocol::Standing;
 
-use crate::known_limits::{ACTIVATION, before_a_switch, reaches};
-use crate::standby::{is_voting, with_standby};
-use crate::{running, running_with, seconds, setup, steady};
+use super::known_limits::{ACTIVATION, before_a_switch, reaches};
+use super::standby::{is_voting, with_standby};
+use super::{running, setup, steady};
+use crate::{running_with, seconds};
 
 #[test]
 fn a_restarted_node_signs_only_from_two_heights_past_its_peers() {
@@ -132,5 +133,5 @@ fn before_version_5_a_needed_newcomer_with_one_link_does_not_halt_the_chain() {
 #[test]
 #[should_panic(expected = "one of ten halts the chain")]
 fn known_limit_a_switch_at_the_least_min_ready_outlasts_the_failure_of_one_in_ten() {
-    crate::known_limits::lose_one_in_ten_at_the_least_min_ready();
+    super::known_limits::lose_one_in_ten_at_the_least_min_ready();
 }

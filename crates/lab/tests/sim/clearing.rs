@@ -1,6 +1,5 @@
 //! A clearing house at work. The judge keeps a second set of its books.
 
-use keyturn_crypto::ProtocolVersion;
 use keyturn_lab::sim::{Orders5, Setup};
 
 use crate::running_with;
@@ -9,8 +8,7 @@ use crate::running_with;
 fn a_clearing_houses_books_stay_right_while_its_nodes_lose_power_and_their_chains() {
     let mut met = std::collections::BTreeSet::new();
     for seed in 0..4 {
-        let mut network =
-            running_with(seed, Setup { version: ProtocolVersion::V5, ..Setup::new(4) });
+        let mut network = running_with(seed, Setup::new(4));
         network.keep_house();
         network.set_load(1);
         for turn in 0..8 {

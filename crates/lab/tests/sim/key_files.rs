@@ -1,6 +1,6 @@
 //! Faults of the files of accounts' keys cost time, and never a right answer.
 
-use keyturn_crypto::{ProtocolVersion, Suite};
+use keyturn_crypto::Suite;
 use keyturn_lab::sim::{Setup, Simulation};
 use keyturn_storage::{ChainReader, ChainWriter, KeyDisk, MemoryKeys, named_files};
 
@@ -19,7 +19,7 @@ fn a_power_cut_that_costs_every_node_keys_of_its_snapshots_needs_no_operator() {
     let harms: [fn(&MemoryKeys, u32); 2] =
         [|keys, file| keys.remove(file).unwrap(), |keys, file| keys.harm(file, Vec::clear)];
     for (seed, harm) in (0..4).zip(harms.iter().cycle()) {
-        let setup = Setup { version: ProtocolVersion::V5, ..Setup::new(4) };
+        let setup = Setup::new(4);
         let mut network = running_with(seed, setup);
         let rekey = network.rekey_to(Suite::LATTICE, 0, 0);
         network.wait_for(|it| it.outcome_of(rekey).is_some());

@@ -71,10 +71,10 @@ fn lanes_that_withhold_and_forge_harm_only_themselves() {
 }
 
 /// How many honest payments miss the next block, of 30 for each seed.
-fn late_among_lying_lanes(seeds: std::ops::Range<u64>) -> usize {
+fn late_among_lying_lanes(setup: Setup, seeds: std::ops::Range<u64>) -> usize {
     let mut late = 0;
     for seed in seeds {
-        let mut network = running(seed, 7);
+        let mut network = running_with(seed, setup.clone());
         for liar in 0..2 {
             network.corrupt(liar, [Tactic::WithholdBatches, Tactic::ForgeTransfers]);
         }
@@ -90,7 +90,7 @@ fn late_among_lying_lanes(seeds: std::ops::Range<u64>) -> usize {
 
 #[test]
 fn lying_lanes_seldom_keep_an_honest_payment_out_of_the_next_block() {
-    let late = late_among_lying_lanes(0..60);
+    let late = late_among_lying_lanes(crate::version_1::setup(7), 0..60);
     // The network's outliers alone make nearly one in a hundred late. Leaders that distrust no lane
     // make it 52.
     assert!(late <= 36, "{late} of 1,800 payments missed their block");
@@ -98,7 +98,7 @@ fn lying_lanes_seldom_keep_an_honest_payment_out_of_the_next_block() {
 
 #[test]
 fn lying_lanes_delay_as_few_payments_with_other_seeds() {
-    let late = late_among_lying_lanes(60..300);
+    let late = late_among_lying_lanes(Setup::new(7), 60..300);
     assert!(late <= 4 * 36, "{late} of 7,200 payments missed their block");
 }
 
@@ -208,7 +208,7 @@ fn waits_at(network: &mut Simulation, entry: usize) -> Vec<u64> {
 
 #[test]
 fn a_lane_that_lacks_links_to_most_of_its_column_gets_its_payments_in() {
-    let (latency, version) = (Duration::from_millis(2), ProtocolVersion::V5);
+    let (latency, version) = (Duration::from_millis(2), ProtocolVersion::usual());
     let setup = Setup { latency, version, outliers: false, epoch_blocks: 1000, ..Setup::new(33) };
     let mut network = running_with(1, setup);
     let most_of_its_column = Group::from_iter((1..=7).map(|place| 3 * place));

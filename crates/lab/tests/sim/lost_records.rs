@@ -12,7 +12,7 @@ use keyturn_protocol::{Consensus, Message, Report, Standing};
 use keyturn_storage::ChainReader;
 
 use super::restarts::cut_off_with_a_twin;
-use super::{VERSION, running, running_with, setup};
+use super::{running, running_with, setup};
 use crate::{ALL, is_commit, seconds, tap, vote_in};
 
 const MOMENT: Duration = Duration::from_millis(200);
@@ -253,7 +253,7 @@ fn a_laggards_answer_does_not_clear_the_mark_of_a_validator_that_is_a_quorum_by_
     network.resume_once_held_back(1);
     network.wait_for(|network| network.status(1).standing == Standing::Voting);
     assert!(network.status(1).record_lost);
-    if VERSION.has(keyturn_crypto::Rule::Seats) {
+    if crate::has_seats(&setup(4)) {
         network.wait_for(|network| network.holds_seat(1));
     }
     network.run_until(network.height() + 3);

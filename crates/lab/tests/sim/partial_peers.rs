@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use keyturn_crypto::ProtocolVersion;
 use keyturn_lab::sim::{Effect, Kind, Rule, Setup, Simulation};
 use keyturn_protocol::Standing;
 
 use crate::{ALL, running_with, seconds};
 
 fn seated(seed: u64, validators: usize) -> Simulation {
-    let setup = Setup { version: ProtocolVersion::V5, outliers: false, ..Setup::new(validators) };
+    let setup = Setup { outliers: false, ..Setup::new(validators) };
     let mut network = running_with(seed, setup);
     network.wait_for(|network| (0..validators).all(|node| network.holds_seat(node)));
     network

@@ -1,6 +1,5 @@
 //! Faults of the log of references and of its index cost time, and never a right answer.
 
-use keyturn_crypto::ProtocolVersion;
 use keyturn_lab::sim::{Kind, Rule, Setup, Simulation};
 use keyturn_storage::{MemoryLog, ReferenceLog};
 
@@ -10,7 +9,7 @@ const ALL: [usize; 4] = [0, 1, 2, 3];
 
 /// A network whose first references are older than its window.
 fn aged(seed: u64) -> Simulation {
-    let mut network = running_with(seed, Setup { version: ProtocolVersion::V5, ..Setup::new(4) });
+    let mut network = running_with(seed, Setup::new(4));
     network.set_load(100);
     run_two_windows(&mut network);
     network

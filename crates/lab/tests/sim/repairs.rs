@@ -7,11 +7,12 @@ use keyturn_crypto::Scheme;
 use keyturn_lab::sim::{Effect, Kind, Rule, Setup, Simulation};
 use keyturn_protocol::Standing;
 
-use crate::{ALL, running, running_with, seconds};
+use super::{running, setup};
+use crate::{ALL, has_seats, running_with, seconds};
 
 #[test]
 fn a_validator_that_every_quorum_needs_loses_its_mark_and_later_restarts_by_itself() {
-    let mut network = running_with(3, Setup { weights: vec![2, 1, 1, 1], ..Setup::new(4) });
+    let mut network = running_with(3, Setup { weights: vec![2, 1, 1, 1], ..setup(4) });
     network.wipe(0);
     network.start(0);
     network.wait_for(|network| network.status(0).standing == Standing::HeldBack);
@@ -57,12 +58,17 @@ fn a_node_that_kept_only_its_record_helps_to_decide_its_last_block_again() {
     assert_eq!(network.counts().equivocations, 0);
 }
 
+/// With seats, a clone that lacks no vote yet looks like a restart, and may take the seat. `seats` tells that story.
+fn copy_of_3(network: &mut Simulation) -> usize {
+    if has_seats(&setup(4)) { network.copy_home(3) } else { network.add_twin(3) }
+}
+
 #[test]
 fn a_copy_of_a_running_validator_never_signs_and_the_first_goes_on() {
     for seed in 0..80 {
         let mut network = running(seed / 2, 4);
         network.run_for(Duration::from_millis(seed / 2 * 27));
-        let copy = network.add_twin(3);
+        let copy = copy_of_3(&mut network);
         // Without a link between the two, it has only what its peers show.
         if seed % 2 == 1 {
             network.impose(Rule::lose(3, copy).both_ways());
@@ -95,7 +101,7 @@ fn a_copy_of_a_validator_whose_votes_come_too_late_to_count_never_signs() {
         let mut network = running(seed, 4);
         network.impose(Rule::new(3, ALL, Effect::Lag(Duration::from_millis(700))));
         network.run_for(Duration::from_millis(3000 + seed * 27));
-        let copy = network.add_twin(3);
+        let copy = copy_of_3(&mut network);
         assert_that_a_copy_stops(&mut network, copy);
     }
 }
@@ -105,7 +111,7 @@ fn a_copy_of_a_validator_that_has_only_just_begun_to_vote_never_signs() {
     for seed in 0..40 {
         let mut network = running(seed, 4);
         network.kill(3);
-        let copy = network.add_twin(3);
+        let copy = copy_of_3(&mut network);
         network.run_for(Duration::from_millis(3000 + seed * 27));
         network.start(3);
         network.wait_until_voting(3);
@@ -117,7 +123,7 @@ fn a_copy_of_a_validator_that_has_only_just_begun_to_vote_never_signs() {
 fn a_copy_that_starts_in_a_stall_hears_from_the_first_itself() {
     let mut network = running(6, 4);
     network.impose(Rule::lose(ALL, ALL).of_kinds([Kind::Commit]));
-    let copy = network.add_twin(3);
+    let copy = copy_of_3(&mut network);
     network.start(copy);
     network.run_while(seconds(15), |network| network.status(copy).standing != Standing::Voting);
     assert_eq!(network.status(copy).standing, Standing::Twin);
@@ -164,7 +170,7 @@ fn a_process_that_wakes_beside_its_copy_stops_before_it_signs_where_the_copy_doe
     for seed in 0..40 {
         let mut network = running(seed, 4);
         network.run_for(Duration::from_millis(seed * 27));
-        let copy = network.add_twin(3);
+        let copy = copy_of_3(&mut network);
         network.impose(Rule::lose(3, copy).both_ways());
         network.pause(3);
         network.start(copy);

@@ -9,7 +9,7 @@ use keyturn_protocol::sync::{Ask, Request};
 use keyturn_protocol::{Consensus, Message, Standing};
 use keyturn_storage::{ChainReader, ChainWriter};
 
-use super::{VERSION, running, setup};
+use super::{running, setup};
 use crate::{ALL, is_commit, seconds, skip, tap};
 
 /// Less than a restarted node waits before it takes the chain to have stalled.
@@ -28,7 +28,7 @@ pub fn cut_off_with_a_twin(
 ) -> (usize, RuleId) {
     let twin = network.add_twin(liar);
     // With seats only one of the two votes, and the other only answers.
-    if !VERSION.has(keyturn_crypto::Rule::Seats) {
+    if !crate::has_seats(&setup(4)) {
         // A second process begins to sign only while the first is silent.
         network.pause(liar);
         network.start(twin);

@@ -1,14 +1,14 @@
 //! The way out of lattices, with a forger of ML-DSA-65 from its retirement on.
 
 use keyturn_chain::{Height, ValidatorId};
-use keyturn_crypto::{Keys, ProtocolVersion, Scheme, Suite};
+use keyturn_crypto::{Keys, Scheme, Suite};
 use keyturn_lab::sim::{Seed, Setup, Simulation};
 
 /// The judge fails the run if any block holds a forged order or control message.
 #[test]
 fn a_forger_of_a_retired_scheme_gains_no_seat_and_no_money() {
     for seed in 0..8 {
-        let setup = Setup { version: ProtocolVersion::V5, ..Setup::new(5) };
+        let setup = Setup::new(5);
         let mut network = Simulation::with(Seed(seed), setup);
         network.leave_lattices();
         network.start(5);

@@ -16,7 +16,7 @@ fn of_version(seed: u64, version: ProtocolVersion) -> Simulation {
 
 /// Four validators, each of which holds its seat.
 fn seated(seed: u64) -> Simulation {
-    let mut network = of_version(seed, ProtocolVersion::V5);
+    let mut network = of_version(seed, ProtocolVersion::usual());
     wait_for_seats(&mut network);
     network
 }
@@ -101,7 +101,7 @@ fn one_resume_is_enough_though_a_claim_of_the_dead_process_then_applies() {
 
 #[test]
 fn one_resume_is_enough_though_the_dead_process_then_gets_a_vacant_seat() {
-    let setup = Setup { version: ProtocolVersion::V5, ..Setup::new(4) };
+    let setup = Setup::new(4);
     let mut network = Simulation::found(Seed(1), setup);
     network.impose(Rule::lose(ALL, ALL).of_kinds([Kind::Prepare]));
     network.start(1..4);
@@ -152,6 +152,30 @@ fn a_copy_or_a_clone_leaves_a_running_validator_its_seat() {
         network.run_while(seconds(15), |network| network.holds_seat(3));
         network.wait_for(|network| is(network, copy, Standing::Twin));
         assert_eq!(network.counts().equivocations, 0);
+    }
+}
+
+#[test]
+fn a_clone_that_starts_before_the_next_vote_leaves_one_process_voting() {
+    for seed in 0..60 {
+        let mut network = seated(seed);
+        let trouble = match seed % 3 {
+            0 => None,
+            1 => Some(Rule::new(3, ALL, Effect::Lag(Duration::from_millis(700)))),
+            _ => Some(Rule::lose(ALL, ALL).of_kinds([Kind::Commit])),
+        };
+        trouble.into_iter().for_each(|rule| _ = network.impose(rule));
+        network.run_for(Duration::from_millis(seed * 27));
+        let clone = network.add_twin(3);
+        network.start(clone);
+        network.run_for(seconds(15));
+        network.heal();
+        network.run_until(network.height() + 10);
+        let count = |standing: Standing| {
+            [3, clone].into_iter().filter(|node| is(&network, *node, standing.clone())).count()
+        };
+        assert_eq!((count(Standing::Voting), count(Standing::Twin)), (1, 1), "seed {seed}");
+        assert_eq!(network.counts().equivocations, 0, "seed {seed}");
     }
 }
 

@@ -79,7 +79,7 @@ fn known_limit_a_thin_validator_that_a_burst_left_behind_returns_in_time_when_an
 #[test]
 fn from_version_5_a_thin_validator_that_a_burst_left_behind_returns_in_time() {
     for burst_s in [7, 8, 15, 20] {
-        let gaps = SEEDS.map(|seed| gap_after_a_burst(ProtocolVersion::V5, seed, burst_s));
+        let gaps = SEEDS.map(|seed| gap_after_a_burst(ProtocolVersion::usual(), seed, burst_s));
         assert!(gaps.iter().all(|gap| *gap < 30.0), "no block for {gaps:?} s");
     }
 }

@@ -24,6 +24,11 @@ fn run_to_the_cut_off(network: &mut Simulation) -> Height {
 }
 
 #[test]
+fn a_switch_at_the_least_min_ready_outlasts_the_failure_of_one_in_ten() {
+    crate::known_limits::lose_one_in_ten_at_the_least_min_ready();
+}
+
+#[test]
 fn the_raise_outlasts_power_cuts_around_its_last_block_and_an_old_build_that_returns() {
     for early in 0..4 {
         let mut network = network(early, ProtocolVersion::V5);

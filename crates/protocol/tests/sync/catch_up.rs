@@ -34,7 +34,7 @@ fn a_follower_takes_one_round_trip_a_block_across_an_activation() {
 
 #[test]
 fn a_validator_that_was_down_for_80_blocks_is_back_in_three_round_trips() {
-    let mut network = Network::new();
+    let mut network = Network::of(keyturn_crypto::ProtocolVersion::FIRST, 0);
     network.grow_to(3);
     let own = Settings { snapshot_work: 200_000, ..settings() };
     let mut node = Node::start(&network.genesis, network.node.disk.backup(), own);

@@ -16,7 +16,7 @@ const OPENED: u32 = 4000;
 
 /// A chain of 100 blocks that has opened lattice accounts, and has a snapshot of all of them.
 pub static OPENINGS: LazyLock<(Genesis, MemoryChain)> = LazyLock::new(|| {
-    let mut network = Network::of(ProtocolVersion::V5, 0);
+    let mut network = Network::of(ProtocolVersion::usual(), 0);
     for first in (0..OPENED).step_by(500) {
         open(&mut network, (first..first + 500).map(lattice_keys));
     }
@@ -80,7 +80,7 @@ fn a_snapshot_names_its_keys_and_a_peer_gets_them_whole_and_may_not_name_them() 
 #[test]
 fn endless_rekeys_and_power_cuts_lose_no_key_and_do_not_fill_the_disk() {
     // Before version 3, a leaf holds the whole key.
-    for version in [ProtocolVersion::FIRST, ProtocolVersion::V5] {
+    for version in [ProtocolVersion::FIRST, ProtocolVersion::usual()] {
         let mut network = Network::of(version, 0);
         let new_signer = |number| Signer::from(secret(Scheme::ML_DSA_65, "rekeyed", number));
         let mut signers = Vec::from_iter((0..7).map(new_signer));
@@ -142,7 +142,7 @@ fn a_file_of_keys_that_is_lost_or_cut_short_costs_only_time() {
 
 #[test]
 fn rot_under_keys_that_fit_the_memory_is_mended_by_the_next_snapshot() {
-    let mut network = Network::of(ProtocolVersion::V5, 0);
+    let mut network = Network::of(ProtocolVersion::usual(), 0);
     open(&mut network, (0..2).map(lattice_keys));
     network.grow_to(30);
     network.node.disk.keys().harm(1, |bytes| bytes[100] ^= 1);

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use keyturn_chain::control::{Author, Change, Control, Proposal, Request};
+use keyturn_chain::control::{Author, Change, Control, Proposal, Request, UnsignedNotice};
 use keyturn_chain::{
     AccountId, Action, Amount, Ballot, Certificate, Founder, Genesis, Height, Order, Reference,
     Rekeying, Round, Statement, Transfer, ValidatorId, Verified, Vote, Weight,
@@ -54,7 +54,7 @@ impl Network {
 
     /// Beside those that pay each other, it has this many accounts that do nothing.
     pub fn with_idle_accounts(idle: u32) -> Self {
-        Self::of(ProtocolVersion::FIRST, idle)
+        Self::of(ProtocolVersion::usual(), idle)
     }
 
     pub fn of(version: ProtocolVersion, idle: u32) -> Self {
@@ -157,7 +157,7 @@ impl Network {
         Task::Commit { certificate: self.certify(&block), block, batches, votes: None }
     }
 
-    /// Commits a block, with the readiness statements that are due if it has no other controls.
+    /// Commits a block, with the readiness statements and acceptances that are due if it has no other controls.
     pub fn commit(&mut self, mut controls: Vec<Control>, transfers: usize) -> Task {
         if controls.is_empty() {
             let governance = self.node.with_state(|state| state.governance().clone());
@@ -165,6 +165,16 @@ impl Network {
             controls.extend(reports.filter_map(|((id, reporter), keyring)| {
                 reporter.report(&governance, ValidatorId(id), keyring, ProtocolVersion::newest())
             }));
+            controls.extend((0..).map(ValidatorId).zip(&self.keyrings).filter_map(
+                |(validator, keyring)| {
+                    let summons =
+                        governance.summons(validator, keyring, ProtocolVersion::newest())?;
+                    let (notice, keys) = summons.answer(summons.is_able, None, None)?;
+                    let notice =
+                        UnsignedNotice { validator, suite: governance.committee().suite, notice };
+                    Some(notice.sign(&self.genesis.hash(), &keyring.signer(keys).ok()?))
+                },
+            ));
         }
         let batch = self.batch(controls, transfers);
         let task = self.decide(batch);

@@ -21,7 +21,7 @@ const PAYMENTS: u64 = 2 * LogSegment::ENTRIES + 1000;
 
 /// A chain of 150 blocks, in whose first ones account 0 has used the references up to `PAYMENTS`.
 static CHAIN: LazyLock<(Genesis, MemoryChain)> = LazyLock::new(|| {
-    let mut network = Network::of(ProtocolVersion::V5, 0);
+    let mut network = Network::of(ProtocolVersion::usual(), 0);
     for numbers in Vec::from_iter(0..PAYMENTS).chunks(5000) {
         let batch = paying(&network, numbers);
         let task = network.decide(batch);
@@ -55,7 +55,7 @@ fn restarted(harm: impl FnOnce(&MemoryChain)) -> Node {
 
 /// The vote on a block with one old repeat and one new payment, and its commit.
 fn block_with_a_repeat() -> [Task; 2] {
-    let mut network = Network::of(ProtocolVersion::V5, 0);
+    let mut network = Network::of(ProtocolVersion::usual(), 0);
     network.node = restarted(|_| {});
     let batches = vec![paying(&network, &[20_000, PAYMENTS])];
     let block = network.build(&batches);
@@ -215,7 +215,7 @@ fn a_spoilt_entry_holds_up_the_vote_until_a_peer_has_mended_it() {
 
 #[test]
 fn a_lane_carries_no_old_repeat_for_a_peer_and_looks_up_only_a_few() {
-    let mut network = Network::of(ProtocolVersion::V5, 0);
+    let mut network = Network::of(ProtocolVersion::usual(), 0);
     network.node = restarted(|_| {});
     let [old, flood, new] = [&[5][..], &Vec::from_iter(0..256), &[PAYMENTS]]
         .map(|numbers| paying(&network, numbers).transfers.clone());

@@ -301,7 +301,7 @@ fn a_pruned_node_that_loses_its_snapshots_takes_another_with_the_next_block() {
 
 #[test]
 fn a_node_that_loses_a_body_after_its_snapshot_saves_the_state_that_it_still_has() {
-    let mut network = Network::of(keyturn_crypto::ProtocolVersion::V5, 0);
+    let mut network = Network::of(keyturn_crypto::ProtocolVersion::usual(), 0);
     network.grow_to(150);
     let saved =
         |disk: &keyturn_storage::MemoryChain| disk.snapshots().pop().max(disk.increment()).unwrap();

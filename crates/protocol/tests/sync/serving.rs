@@ -40,7 +40,8 @@ fn a_node_that_pruned_certificates_still_serves_every_epoch() {
 
 #[test]
 fn a_long_body_is_not_read_whole_for_each_of_its_pieces() {
-    let mut network = Network::new();
+    // The log's limit would keep a block of a later version shorter.
+    let mut network = Network::of(keyturn_crypto::ProtocolVersion::FIRST, 0);
     let before = network.node.disk.backup();
     network.commit(Vec::new(), 26_000);
     let source = network.node.disk.backup();

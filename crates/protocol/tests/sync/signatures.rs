@@ -47,7 +47,7 @@ fn a_peer_cannot_strip_the_bodies_that_a_node_fetches() {
 /// A chain of version 5 whose blocks after the first few hold lattice payments, and a disk from before
 /// those. Its last block has `last` payments.
 fn with_lattice_payments(last: usize) -> (Network, MemoryChain) {
-    let mut network = Network::of(ProtocolVersion::V5, 0);
+    let mut network = Network::of(ProtocolVersion::usual(), 0);
     network.node = Node::start(&network.genesis, network.node.disk.clone(), Settings::default());
     let signer = Signer::from(secret(Scheme::ML_DSA_65, "bank", 0));
     let first = network.transfer();

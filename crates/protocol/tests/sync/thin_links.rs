@@ -112,7 +112,8 @@ fn bodies_that_each_take_many_seconds_arrive_about_once() {
 
 #[test]
 fn a_body_of_several_pieces_arrives_over_a_thin_link() {
-    let mut network = Network::new();
+    // The log's limit would keep a block of a later version shorter.
+    let mut network = Network::of(keyturn_crypto::ProtocolVersion::FIRST, 0);
     let before = network.node.disk.backup();
     network.commit(Vec::new(), 26_000);
     network.grow_to(8);

@@ -9,7 +9,7 @@ use super::*;
 #[test]
 fn a_restored_node_and_an_audit_of_a_range_get_the_log_without_the_bodies_that_made_it() {
     let sandbox = Sandbox::new();
-    let protocol_version = Some(ProtocolVersion::V5);
+    let protocol_version = Some(ProtocolVersion::usual());
     let net = sandbox.network(&Init { protocol_version, ..pruning(1, directory(&sandbox)) });
     let node = net.node(0).unwrap();
     load_until_a_snapshot(&sandbox, &net);

@@ -122,7 +122,7 @@ impl Args {
             accounts: homes::allocation(&funded),
             head_time_ms: SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64,
             block_ms: 500,
-            version: ProtocolVersion::V5,
+            version: ProtocolVersion::usual(),
         };
         let mut plan = Plan::new(shape, Some(continuation))?;
         let tree = past::fill(&dir.join(homes::HISTORY), &plan.genesis, references)?;

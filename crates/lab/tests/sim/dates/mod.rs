@@ -10,7 +10,8 @@ use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Setup, Simulation, Summary, Tra
 use keyturn_protocol::{Consensus, Message};
 use keyturn_storage::Proofs;
 
-use crate::{ALL, seconds, steady};
+use crate::version_1::{setup, steady};
+use crate::{ALL, seconds};
 
 const DAY_MS: i64 = 86_400_000;
 const DAY: Duration = Duration::from_secs(86_400);
@@ -354,8 +355,7 @@ fn halt(network: &mut Simulation, span: Duration) {
 
 /// Three validators of weight 1, and one of weight 7.
 fn with_one_heavy(wrong: std::ops::Range<usize>, offset_ms: i64) -> Simulation {
-    let mut network =
-        Simulation::found(Seed(1), Setup { weights: vec![1, 1, 1, 7], ..Setup::new(4) });
+    let mut network = Simulation::found(Seed(1), Setup { weights: vec![1, 1, 1, 7], ..setup(4) });
     wrong.for_each(|machine| network.skew_clock(machine, 1_000_000, offset_ms));
     network
 }

@@ -5,7 +5,7 @@ use keyturn_chain::control::Change;
 use super::*;
 
 fn started(validators: usize, offsets_ms: &[i64]) -> Simulation {
-    let mut network = in_version(ProtocolVersion::V5, validators, offsets_ms);
+    let mut network = in_version(ProtocolVersion::usual(), validators, offsets_ms);
     network.start(0..validators);
     network.run_until(Height(8));
     network
@@ -34,7 +34,7 @@ fn a_payment_settles_with_the_right_date_within_five_seconds_of_a_weeks_halt() {
 
 #[test]
 fn a_launch_that_is_ten_years_late_has_the_right_time_from_its_first_block() {
-    let mut network = in_version(ProtocolVersion::V5, 4, &[-3650 * DAY_MS]);
+    let mut network = in_version(ProtocolVersion::usual(), 4, &[-3650 * DAY_MS]);
     network.launch_late(3650 * DAY);
     network.start(0..4);
     network.run_until(Height(1));
@@ -43,7 +43,7 @@ fn a_launch_that_is_ten_years_late_has_the_right_time_from_its_first_block() {
 
 #[test]
 fn the_first_block_after_a_halt_has_the_right_time_although_its_fast_rounds_fail() {
-    let mut network = in_version(ProtocolVersion::V5, 4, &[]);
+    let mut network = in_version(ProtocolVersion::usual(), 4, &[]);
     network.launch_late(DAY);
     network.impose(Rule::lose(ALL, ALL).only(|message| {
         matches!(message, Message::Consensus(Consensus::Proposal(it)) if it.block.header.round < Round(6))
@@ -58,7 +58,7 @@ fn the_first_block_after_a_halt_has_the_right_time_although_its_fast_rounds_fail
 fn a_leader_with_a_wrong_clock_is_skipped_by_voters_that_hear_no_clocks() {
     for offset_ms in [DAY_MS, -DAY_MS] {
         for wrong in 0..4 {
-            let mut network = in_version(ProtocolVersion::V5, 4, &[]);
+            let mut network = in_version(ProtocolVersion::usual(), 4, &[]);
             network.set_wall_clocks(wrong, offset_ms);
             network.launch_late(DAY);
             keep_clocks_from(&mut network, 0..4);
@@ -121,7 +121,7 @@ fn a_liar_that_shows_some_wrong_clocks_a_common_time_and_others_none_costs_no_sl
 
 #[test]
 fn one_heavy_right_clock_takes_no_old_time_in_a_fast_round() {
-    let setup = Setup { weights: vec![4, 3, 3], version: ProtocolVersion::V5, ..Setup::new(3) };
+    let setup = Setup { weights: vec![4, 3, 3], ..Setup::new(3) };
     let mut network = Simulation::found(Seed(1), setup);
     network.set_wall_clocks(1, -DAY_MS / 2);
     network.launch_late(DAY);
@@ -220,14 +220,14 @@ fn pay_after_a_halt(mut network: Simulation, round: Round) -> Duration {
 
 #[test]
 fn an_honest_leader_puts_no_payment_under_a_time_that_it_knows_to_be_old() {
-    let network = in_version(ProtocolVersion::V5, 4, &[]);
+    let network = in_version(ProtocolVersion::usual(), 4, &[]);
     assert!(pay_after_a_halt(network, Round(10)) < seconds(5));
 }
 
 #[test]
 #[should_panic(expected = "the payment is dated before the halt")]
 fn known_limit_a_late_rounds_leader_with_a_slow_clock_dates_no_payment_before_a_halt() {
-    let mut network = in_version(ProtocolVersion::V5, 4, &[0, -2 * DAY_MS]);
+    let mut network = in_version(ProtocolVersion::usual(), 4, &[0, -2 * DAY_MS]);
     keep_clocks_from(&mut network, 1..2);
     let error = pay_after_a_halt(network, Round(6));
     assert!(error < seconds(90), "the payment is dated before the halt");

@@ -1,0 +1,35 @@
+//! The stories of restarts and handovers again, on a network that is founded at protocol version 1.
+
+#![expect(clippy::duplicate_mod, reason = "each story takes its version from its parent module")]
+
+#[path = "activation.rs"]
+mod activation;
+#[path = "before_version_5.rs"]
+mod before_version_5;
+#[path = "known_limits.rs"]
+mod known_limits;
+#[path = "lost_records.rs"]
+mod lost_records;
+#[path = "repairs.rs"]
+mod repairs;
+#[path = "restarts.rs"]
+mod restarts;
+#[path = "standby.rs"]
+mod standby;
+
+use keyturn_crypto::ProtocolVersion;
+use keyturn_lab::sim::{Setup, Simulation};
+
+use crate::running_with;
+
+pub fn setup(validators: usize) -> Setup {
+    Setup { version: ProtocolVersion::FIRST, ..Setup::new(validators) }
+}
+
+fn running(seed: u64, validators: usize) -> Simulation {
+    running_with(seed, setup(validators))
+}
+
+pub fn steady(seed: u64, validators: usize) -> Simulation {
+    running_with(seed, Setup { outliers: false, ..setup(validators) })
+}
