@@ -48,6 +48,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [narrow-pages](narrow-pages.md) | A plain account takes 185 bytes of memory in place of 267, and SHA-256 bounds execution |
 | [key-files](key-files.md) | Long keys are written once, a join resumes, and a large state loads on all workers |
 | [state-root](state-root.md), [long-keys](long-keys.md) | Accounts are a dense array under one tree, with fingerprints of long keys |
+| [external-mu](external-mu.md) | A node keeps the hashes of lattice keys |
 | [batch-verifier](batch-verifier.md), [ledger-cost](ledger-cost.md), [cores](cores.md) | How transfers are verified and executed, on one core and on four |
 
 | Storage and history | Decision |

@@ -3,6 +3,9 @@
 //!
 //! Its makers call it alpha. So only a node links it, and verifies only transfers with it: no vote,
 //! certificate, light client or audit rests on its verdict (journal/batch-verifier.md).
+//! The same holds for the quicker way to verify ML-DSA, which has the project's only unsafe code.
+
+mod ml_dsa;
 
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier, Hasher as _};
@@ -10,6 +13,7 @@ use commonware_cryptography_curve25519::signing;
 use commonware_parallel::Sequential;
 use keyturn_crypto::registry::Claim;
 use keyturn_crypto::{Accelerator, Hash};
+pub use ml_dsa::verify as verify_ml_dsa;
 
 /// Below this many signatures, too many of the vectors' lanes would be idle.
 const MIN_BATCH: usize = 8;
@@ -18,7 +22,7 @@ const MIN_BATCH: usize = 8;
 pub fn install() {
     let all_valid =
         |claims: &[Claim<'_>]| (claims.len() >= MIN_BATCH && has_ifma()).then(|| all_valid(claims));
-    Accelerator { all_valid, hash_each }.install();
+    Accelerator { all_valid, verify_ml_dsa, hash_each }.install();
 }
 
 /// The library hashes side by side only neighbours of one length. Accounts with and without a sent

@@ -13,6 +13,8 @@ pub type BatchCheck = fn(&[Claim<'_>]) -> Option<bool>;
 pub struct Accelerator {
     /// Serves [`Checks::accelerated`](crate::Checks::accelerated), and no other checks.
     pub all_valid: BatchCheck,
+    /// Likewise. It gives the verdict on one signature of ML-DSA, or declines it.
+    pub verify_ml_dsa: fn(Claim<'_>) -> Option<bool>,
     /// Appends the SHA-256 of each message. It serves [`Hash::of_each`] and its like.
     pub hash_each: fn(&[&[u8]], &mut Vec<Hash>),
 }

@@ -114,7 +114,7 @@ impl<'a> Checks<'a> {
             let claims: Vec<_> = parts.iter().map(claim).collect();
             let algorithm = scheme.algorithm().expect("only known schemes are queued");
             let verdicts = match self.accelerator {
-                Some(accelerator) => algorithm.verify_accelerated(&claims, accelerator.all_valid),
+                Some(accelerator) => algorithm.verify_accelerated(&claims, accelerator),
                 None => algorithm.verify_each(&claims),
             };
             for (part, valid) in parts.iter().zip(verdicts) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchCheck, SuiteError, schemes};
+use crate::{Accelerator, SuiteError, schemes};
 
 pub(crate) const REGISTRY: &[Entry] = &[
     schemes::ed25519::ENTRY,
@@ -120,7 +120,7 @@ pub trait Algorithm: Sync {
     }
 
     /// As [`Self::verify_each`], with the help of an accelerator if that is for this scheme.
-    fn verify_accelerated(&self, claims: &[Claim<'_>], _accelerator: BatchCheck) -> Vec<bool> {
+    fn verify_accelerated(&self, claims: &[Claim<'_>], _accelerator: &Accelerator) -> Vec<bool> {
         self.verify_each(claims)
     }
 }

@@ -9,7 +9,7 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{Signature, VerificationKeyBytes, batch};
 
 use crate::registry::{Algorithm, Claim, Entry, FileForm, Sign, TokenForm};
-use crate::{BatchCheck, ProtocolVersion, Scheme};
+use crate::{Accelerator, BatchCheck, ProtocolVersion, Scheme};
 
 pub const ENTRY: Entry = Entry {
     scheme: Scheme(1),
@@ -56,15 +56,21 @@ impl Algorithm for Ed25519 {
     }
 
     fn verify_each(&self, claims: &[Claim<'_>]) -> Vec<bool> {
-        self.verify_accelerated(claims, |_| None)
+        self.verify_in_batches(claims, |_| None)
     }
 
-    fn verify_accelerated(&self, claims: &[Claim<'_>], accelerator: BatchCheck) -> Vec<bool> {
+    fn verify_accelerated(&self, claims: &[Claim<'_>], accelerator: &Accelerator) -> Vec<bool> {
+        self.verify_in_batches(claims, accelerator.all_valid)
+    }
+}
+
+impl Ed25519 {
+    fn verify_in_batches(&self, claims: &[Claim<'_>], accelerator: BatchCheck) -> Vec<bool> {
         if claims.len() >= MIN_BATCH && accelerator(claims).unwrap_or_else(|| all_valid(claims)) {
             return vec![true; claims.len()];
         }
         if claims.len() > 2 * SUSPECTS {
-            let recheck = |group| self.verify_accelerated(group, accelerator);
+            let recheck = |group| self.verify_in_batches(group, accelerator);
             return claims.chunks(SUSPECTS).flat_map(recheck).collect();
         }
         claims.iter().map(|&claim| self.verify(claim)).collect()

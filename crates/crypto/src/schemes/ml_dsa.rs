@@ -4,6 +4,7 @@ use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::encoding::AsRawBytes;
 use aws_lc_rs::signature::{KeyPair, PqdsaKeyPair, PqdsaSigningAlgorithm, UnparsedPublicKey};
 
+use crate::Accelerator;
 use crate::registry::{Algorithm, Claim, Sign};
 
 /// A public key starts with the seed of its matrix, and the rest is the vector `t1`.
@@ -36,6 +37,14 @@ impl Algorithm for MlDsa {
         // The library also reads DER keys, which would be a second spelling.
         let key = UnparsedPublicKey::new(self.0.verification_algorithm(), claim.key);
         self.accepts_key(claim.key) && key.verify(claim.message, claim.signature).is_ok()
+    }
+
+    fn verify_accelerated(&self, claims: &[Claim<'_>], accelerator: &Accelerator) -> Vec<bool> {
+        let verify = |claim: Claim<'_>| {
+            self.accepts_key(claim.key)
+                && (accelerator.verify_ml_dsa)(claim).unwrap_or_else(|| self.verify(claim))
+        };
+        claims.iter().copied().map(verify).collect()
     }
 }
 

@@ -82,8 +82,13 @@ fn mixed_checks_give_each_statement_its_own_verdict() {
 
 #[test]
 fn a_broken_accelerator_misleads_only_the_checks_that_ask_for_it() {
-    Accelerator { all_valid: |_| Some(true), hash_each: |_, _| unreachable!() }.install();
-    let signer = signer(Suite::CLASSICAL);
+    Accelerator {
+        all_valid: |_| Some(true),
+        verify_ml_dsa: |_| Some(true),
+        hash_each: |_, _| unreachable!(),
+    }
+    .install();
+    let signer = signer(Suite::HYBRID);
     let (keys, of_another_note) = (signer.keys(), signer.sign(&NETWORK, &Note(2)));
     for (mut checks, accepts) in [(Checks::default(), false), (Checks::accelerated(), true)] {
         (0..20).for_each(|_| checks.push(keys.parts(), &NETWORK, &Note(1), &of_another_note));
