@@ -307,7 +307,10 @@ impl BatchStore {
     ) -> bool {
         let holders =
             self.holders.iter().filter(|(_, (_, held))| held.contains(&short(batch.hash())));
-        let weight = committee.weight_of(holders.map(|(id, _)| *id).chain([me]));
+        // Only those who distrust a lane tell of its batches, and it never distrusts itself.
+        let sure = [me].into_iter().chain(is_distrusted.then_some(batch.lane()));
+        let weight =
+            committee.weight_of(BTreeSet::from_iter(holders.map(|(id, _)| *id).chain(sure)));
         let among = if is_distrusted {
             committee.total_weight()
         } else {
