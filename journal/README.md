@@ -25,6 +25,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | From entry to block | Decision |
 |---|---|
 | [broadcast](broadcast.md) | Batches and votes take the same relays, on a fixed tick |
+| [vote-links](vote-links.md) | Votes have their own connection and thread, and a mark tells a late batch from a missing one |
 | [entry-node](entry-node.md), [failover](failover.md) | Entry nodes check transfers in groups, and clients leave a silent node early |
 | [garbage](garbage.md) | A peer is read no faster than an honest lane needs |
 | [mesh](mesh.md), [addresses](addresses.md) | A full mesh over TLS, in which validators announce their addresses |

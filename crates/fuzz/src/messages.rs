@@ -28,11 +28,11 @@ static NETWORK: LazyLock<(Genesis, State)> = LazyLock::new(|| {
 });
 
 pub fn check(input: &[u8]) {
-    if let [0, 2, batch @ ..] = input {
-        let in_place = Batch::decode(batch.to_vec().into());
-        assert_eq!(in_place.ok(), decode::<Batch>(batch).ok(), "the two decoders differ");
-    }
-    let Ok(message) = decode::<Message>(input) else { return };
+    let decoded = Message::decode(input).ok();
+    let shown = |message: Option<&Message>| format!("{message:?}");
+    let derived = decode::<Message>(input).ok();
+    assert_eq!(shown(decoded.as_ref()), shown(derived.as_ref()), "the two decoders differ");
+    let Some(message) = decoded else { return };
     assert_eq!(encode(&message), input, "a second spelling");
     let batch_of = |item: &Item| if let Item::Batch(it) = item { Some(it.clone()) } else { None };
     let batches = match message {

@@ -60,27 +60,37 @@ impl Batch {
 
     /// Decodes all of `encoding`, and copies neither it nor any long signature. So the batch keeps
     /// alive all the memory that `encoding` is a part of.
-    pub fn decode(mut encoding: Bytes) -> io::Result<Self> {
-        let batch = Self::decode_first(&mut encoding)?;
-        <()>::try_from_slice(&encoding).map(|()| batch)
+    pub fn decode(encoding: Bytes) -> io::Result<Self> {
+        let mut rest = &encoding[..];
+        let batch = Self::read(&mut rest, |own| encoding.slice_ref(own))?;
+        <()>::try_from_slice(rest).map(|()| batch)
     }
 
-    /// As [`Self::decode`], for the batch at the start of `bytes`, which is left with the rest.
-    pub fn decode_first(bytes: &mut Bytes) -> io::Result<Self> {
+    /// Decodes the batch at the start of `bytes`, which is left with the rest. It copies the batch's
+    /// own bytes once, so a short batch keeps no long message alive.
+    pub fn decode_first(bytes: &mut &[u8]) -> io::Result<Self> {
+        Self::read(bytes, Bytes::copy_from_slice)
+    }
+
+    fn read(rest: &mut &[u8], keep: impl FnOnce(&[u8]) -> Bytes) -> io::Result<Self> {
         /// No transfer is shorter, so a false count reserves little more than the bytes could hold.
         const LEAST_TRANSFER_BYTES: usize = 64;
-        let mut rest = &bytes[..];
-        let (lane, height, controls, count): (_, _, _, u32) =
-            BorshDeserialize::deserialize(&mut rest)?;
-        let mut transfers =
-            Vec::with_capacity((count as usize).min(rest.len() / LEAST_TRANSFER_BYTES));
+        let whole = *rest;
+        let (lane, height, controls, count): (_, _, _, u32) = BorshDeserialize::deserialize(rest)?;
+        let room = (count as usize).min(rest.len() / LEAST_TRANSFER_BYTES);
+        let (mut transfers, mut places) = (Vec::with_capacity(room), Vec::with_capacity(room));
         for _ in 0..count {
-            let order = Order::deserialize(&mut rest)?;
-            let signatures = Signatures(SharedBytes::read_within(bytes, &mut rest)?);
-            transfers.push(Transfer { order, signatures });
+            transfers.push(Transfer::bare(Order::deserialize(rest)?));
+            places.push(whole.len() - rest.len());
+            let length = u32::deserialize(rest)? as usize;
+            *rest = rest.get(length..).ok_or(io::ErrorKind::UnexpectedEof)?;
         }
         // Each value has one encoding, so these are the bytes that its lane has hashed.
-        let encoding = bytes.split_to(bytes.len() - rest.len());
+        let encoding = keep(&whole[..whole.len() - rest.len()]);
+        for (transfer, place) in transfers.iter_mut().zip(places) {
+            let signatures = SharedBytes::read_within(&encoding, &mut &encoding[place..])?;
+            transfer.signatures = Signatures(signatures);
+        }
         Ok(Self::with(lane, height, Bundle { controls, transfers }, encoding))
     }
 

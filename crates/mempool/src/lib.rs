@@ -27,7 +27,7 @@ pub use passes::Passes;
 pub use peer::Peer;
 pub use pre_verifying::PreVerifying;
 pub use queue::size;
-pub use ration::{GUEST_BYTES_A_SECOND, MESSAGE_COST_BYTES, Ration};
+pub use ration::{GUEST_BYTES_A_SECOND, LEAST_RATION, MESSAGE_COST_BYTES, Ration};
 
 /// The number of commits after which an offer with no outcome counts as lost. By then its batch has
 /// been dropped everywhere.

@@ -10,8 +10,8 @@ pub const GUEST_BYTES_A_SECOND: usize = 4 << 20;
 /// What a message costs of a link's rate besides its bytes: about the work of handling it.
 pub const MESSAGE_COST_BYTES: usize = 16 << 10;
 
-/// It covers a peer's votes and certificates, and a lane's batches after an idle block.
-const LEAST_BYTES_A_SECOND: usize = 4 << 20;
+/// In bytes a second. It covers a peer's votes and certificates, and a lane's batches after an idle block.
+pub const LEAST_RATION: usize = 4 << 20;
 /// A relay brings one column, and a lane of a small committee a few times the mean.
 const BLOCKS_A_BLOCK_TIME: f64 = 2.0;
 /// With each block, an earlier one counts for this part less.
@@ -32,7 +32,7 @@ impl Ration {
 
     pub fn bytes_a_second(&self, block_time: Duration) -> usize {
         let for_load = BLOCKS_A_BLOCK_TIME * self.block_bytes as f64 / block_time.as_secs_f64();
-        LEAST_BYTES_A_SECOND + for_load as usize
+        LEAST_RATION + for_load as usize
     }
 }
 
@@ -46,6 +46,6 @@ mod tests {
         [full, 0, 0].into_iter().for_each(|bytes| ration.note_block(bytes));
         assert!(ration.bytes_a_second(block_time) > full);
         (0..200).for_each(|_| ration.note_block(0));
-        assert_eq!(ration.bytes_a_second(block_time), LEAST_BYTES_A_SECOND);
+        assert_eq!(ration.bytes_a_second(block_time), LEAST_RATION);
     }
 }

@@ -5,12 +5,15 @@
 
 use std::cmp::Reverse;
 use std::io::ErrorKind;
+use std::net::SocketAddr;
+
+use mio::net::TcpListener;
 
 use super::Mesh;
 use super::fault::Fault;
 use super::identity::Side;
 use super::limits::COSTLY_STEPS_A_TURN;
-use super::link::LinkId;
+use super::link::{LinkId, Opening};
 use super::turns::{Source, in_turns};
 
 /// What is known of the kernel's queue of connections.
@@ -22,24 +25,32 @@ pub enum Backlog {
     Stuck,
 }
 
+/// Where calls come in.
+pub struct Door {
+    pub listener: TcpListener,
+    pub address: SocketAddr,
+    pub backlog: Backlog,
+    pub greetings_left: usize,
+}
+
 impl Mesh {
     pub(super) fn can_accept(&self) -> bool {
-        self.backlog == Backlog::Waiting && !self.is_loading
+        self.door.backlog == Backlog::Waiting && !self.is_loading
     }
 
     /// Takes at most an eighth of the room for handshakes, which is kept free for that.
     pub(super) fn accept(&mut self) {
         let (most, before) = (self.descriptors.handshakes.div_ceil(8), self.last_link);
         while self.can_accept() && self.last_link - before < most {
-            match self.listener.accept() {
-                Ok((socket, remote)) => self.open(socket, remote, None),
+            match self.door.listener.accept() {
+                Ok((socket, remote)) => self.open(socket, remote, Opening::Accepted),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                    self.backlog = Backlog::Empty
+                    self.door.backlog = Backlog::Empty
                 }
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => break,
                 Err(error) => {
                     tracing::debug!(%error, "cannot accept a connection");
-                    self.backlog = Backlog::Stuck;
+                    self.door.backlog = Backlog::Stuck;
                 }
             }
         }
@@ -70,12 +81,12 @@ impl Mesh {
             if link.awaits_greeting && link.channel.has_hung_up() {
                 // It was given up while it waited, or only took up room.
                 self.close(id, Fault::Closed);
-            } else if link.awaits_greeting && self.greetings_left == 0 {
+            } else if link.awaits_greeting && self.door.greetings_left == 0 {
                 continue;
             } else if steps_left == 0 {
-                self.to_read.insert(id);
+                self.due.read.insert(id);
             } else {
-                self.greetings_left -= usize::from(std::mem::take(&mut link.awaits_greeting));
+                self.door.greetings_left -= usize::from(std::mem::take(&mut link.awaits_greeting));
                 steps_left -= 1;
                 self.step(id, Self::receive);
             }

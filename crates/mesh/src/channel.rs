@@ -4,6 +4,7 @@ use std::io::{self, BufRead, ErrorKind, Read};
 use std::net::IpAddr;
 
 use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
 use rustls::Connection;
 
 use super::fault::Fault;
@@ -46,6 +47,25 @@ impl Channel {
             writable: true,
             hung_up: false,
         })
+    }
+
+    /// Has it wait for its socket to connect.
+    pub fn await_connection(&mut self) {
+        self.writable = false;
+    }
+
+    /// Takes it out of one thread's poll, for another to [enter](Self::enter) it.
+    pub fn leave(&mut self, registry: &Registry) -> io::Result<()> {
+        registry.deregister(&mut self.socket)
+    }
+
+    pub fn enter(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    /// After a failed write. What has come can still be read, up to the end of the stream.
+    pub fn give_up_writing(&mut self) {
+        (self.writable, self.readable, self.hung_up) = (false, true, true);
     }
 
     /// This machine's address, as the link uses it.

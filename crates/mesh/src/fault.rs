@@ -33,6 +33,8 @@ pub enum Fault {
     TooLong { bytes: usize, limit: usize },
     #[error("hello must come first, and once")]
     OutOfTurn,
+    #[error("data has come on a vote connection")]
+    NotForVotes,
     #[error("its proof to be validator {0} fails: {1}")]
     BadProof(ValidatorId, SignatureError),
     #[error("there is no room for another {0}")]

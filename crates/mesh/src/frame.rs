@@ -46,6 +46,12 @@ pub enum Signal {
     LacksKey(Option<ValidatorId>) = 12,
     /// [`Self::WantAddresses`] from a guest that proves the keys which the pending proposal would seat.
     NewSeatWantsAddresses(Proof, Vec<(ValidatorId, u64)>) = 13,
+    /// From dialect 5 on, asks the link's dialer to open a [vote connection](super::pairing).
+    Invite = 14,
+    /// The first frame of that connection, with its sender's tag.
+    Join([u8; 32]) = 15,
+    /// All further votes of the sender come on that connection.
+    Moved = 16,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -90,7 +96,7 @@ pub enum Precedence {
     Request,
     /// Goes before transfers.
     Vote,
-    /// A batch, or a bundle for one. A draft that names it must not come first.
+    /// A batch, a bundle for one, or a mark behind those. On one connection, no draft comes before it.
     Transfers,
     /// Goes only while nothing else waits.
     Bulk,
@@ -111,6 +117,7 @@ pub struct Encoded {
     /// Whether its answer may be long.
     pub(super) is_request: bool,
     pub(super) dialect: Dialect,
+    pub(super) goes_with_votes: bool,
 }
 
 impl Encoded {
@@ -124,9 +131,9 @@ impl Encoded {
                 Some(Item::Batch(_)) => Precedence::Transfers,
                 _ => Precedence::InTurn,
             },
-            Message::Consensus(Consensus::Batch(_) | Consensus::Forward(_)) => {
-                Precedence::Transfers
-            }
+            Message::Consensus(
+                Consensus::Batch(_) | Consensus::Forward(_) | Consensus::Mark(_),
+            ) => Precedence::Transfers,
             _ => Precedence::InTurn,
         };
         let is_request = matches!(
@@ -134,12 +141,21 @@ impl Encoded {
             Message::Request(_)
                 | Message::Consensus(Consensus::Want(Want::Block(..) | Want::Batches(_)))
         );
-        Self { is_request, dialect: message.dialect(), ..Self::with(message, precedence) }
+        let (dialect, goes_with_votes) = (message.dialect(), message.goes_with_votes());
+        Self { is_request, dialect, goes_with_votes, ..Self::with(message, precedence) }
     }
 
     /// Sends `value` in a message's place, whether or not it is one.
     pub fn of(value: &impl BorshSerialize, bulk: bool) -> Self {
         Self::with(value, if bulk { Precedence::Bulk } else { Precedence::InTurn })
+    }
+
+    pub fn ask_height(question: Question) -> Self {
+        Self { goes_with_votes: true, ..Self::signal(&Signal::AskHeight(question)) }
+    }
+
+    pub fn tell_height(nonce: u64, height: Height) -> Self {
+        Self { goes_with_votes: true, ..Self::signal(&Signal::Height { nonce, height }) }
     }
 
     pub(super) fn signal(signal: &Signal) -> Self {
@@ -153,7 +169,13 @@ impl Encoded {
     pub(super) fn with(value: &impl BorshSerialize, precedence: Precedence) -> Self {
         let mut bytes = Vec::with_capacity(borsh::object_length(value).expect("it has a length"));
         value.serialize(&mut bytes).expect("a vector takes every write");
-        Self { bytes: bytes.into(), precedence, is_request: false, dialect: Dialect::Four }
+        Self {
+            bytes: bytes.into(),
+            precedence,
+            is_request: false,
+            dialect: Dialect::Four,
+            goes_with_votes: false,
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -168,12 +190,6 @@ pub enum Incoming {
     Message(Message, Cargo, usize),
 }
 
-impl Incoming {
-    fn message(bytes: &[u8]) -> Result<Self, Fault> {
-        Ok(Self::Message(decode(bytes)?, Cargo::of(bytes), bytes.len()))
-    }
-}
-
 /// Turns a stream into messages. It holds memory only while one is unfinished.
 #[derive(Debug, Default)]
 pub struct Deframer {
@@ -181,9 +197,20 @@ pub struct Deframer {
     partial: Vec<u8>,
     /// The pieces so far of a long message.
     bulk: Vec<u8>,
+    refuses_data: bool,
 }
 
 impl Deframer {
+    /// From now on the stream is a vote connection.
+    pub fn refuse_data(&mut self) {
+        self.refuses_data = true;
+    }
+
+    fn message(&self, bytes: &[u8]) -> Result<Incoming, Fault> {
+        let decode = if self.refuses_data { Message::decode_among_votes } else { Message::decode };
+        Ok(Incoming::Message(decode(bytes)?, Cargo::of(bytes), bytes.len()))
+    }
+
     pub fn feed(&mut self, mut bytes: &[u8], into: &mut Vec<Incoming>) -> Result<(), Fault> {
         while !bytes.is_empty() {
             // Most frames arrive whole, and are decoded where they lie.
@@ -237,7 +264,8 @@ impl Deframer {
     fn finish(&mut self, kind: Kind, body: &[u8], into: &mut Vec<Incoming>) -> Result<(), Fault> {
         match kind {
             Kind::Signal => into.push(Incoming::Signal(decode(body)?)),
-            Kind::Message => into.push(Incoming::message(body)?),
+            Kind::Message => into.push(self.message(body)?),
+            Kind::Piece | Kind::LastPiece if self.refuses_data => return Err(Fault::NotForVotes),
             Kind::Piece if body.len() < PIECE_BYTES => {
                 return Err(Fault::Misbehaved("only a message's last piece may be short"));
             }
@@ -245,7 +273,7 @@ impl Deframer {
             Kind::LastPiece => {
                 let mut whole = mem::take(&mut self.bulk);
                 whole.extend_from_slice(body);
-                into.push(Incoming::message(&whole)?);
+                into.push(self.message(&whole)?);
             }
         }
         Ok(())

@@ -39,7 +39,7 @@ impl Mesh {
         advertise: Option<PeerAddress>,
         learned: BTreeMap<ValidatorId, PeerAddress>,
     ) {
-        let listening = Some(self.address).filter(|address| !address.ip().is_unspecified());
+        let listening = Some(self.door.address).filter(|address| !address.ip().is_unspecified());
         let own_address = advertise.or(listening.map(PeerAddress::from));
         self.discovery = Some(Discovery {
             own_address,
@@ -118,11 +118,11 @@ impl Mesh {
     }
 
     fn validator_links(&self) -> impl Iterator<Item = LinkId> {
-        self.routes.range(..Peer::Guest(0)).flat_map(|(_, ids)| ids).copied()
+        self.routes.of.range(..Peer::Guest(0)).flat_map(|(_, ids)| ids).copied()
     }
 
     fn listed_guest_links(&self) -> impl Iterator<Item = LinkId> {
-        let guests = self.routes.range(Peer::Guest(0)..).flat_map(|(_, ids)| ids).copied();
+        let guests = self.routes.of.range(Peer::Guest(0)..).flat_map(|(_, ids)| ids).copied();
         guests.filter(|id| self.links[id].is_listed_guest(&self.dialer))
     }
 
@@ -138,7 +138,8 @@ impl Mesh {
         });
         let (Some(discovery), Some(prover)) = (&mut self.discovery, &self.prover) else { return };
         discovery.guess = local.filter(|ip| !ip.is_loopback()).or(discovery.guess).or(local);
-        let guessed = discovery.guess.map(|ip| SocketAddr::new(ip, self.address.port()).into());
+        let guessed =
+            discovery.guess.map(|ip| SocketAddr::new(ip, self.door.address.port()).into());
         let address = discovery.own_address.clone().or(guessed);
         discovery.own.take_if(|own| {
             address.as_ref().is_some_and(|it| it.as_str() != own.whereabouts.address)
@@ -170,10 +171,10 @@ impl Mesh {
         }
         self.confirm_addresses();
         self.note_standbys();
-        if !self.linked.lacks_a_validator {
+        if !self.routes.linked.lacks_a_validator {
             return;
         }
-        let missing = self.other_members().filter(|id| !self.linked.validators.contains(id));
+        let missing = self.other_members().filter(|id| !self.routes.linked.validators.contains(id));
         let since = |id| if self.has_only_stopped(id) { 0 } else { self.directory.time_of(id) };
         let wanted = Vec::from_iter(missing.map(|id| (id, since(id))));
         self.ask_as_new_seat(&wanted);
@@ -210,7 +211,7 @@ impl Mesh {
         wanted: Vec<(ValidatorId, u64)>,
     ) -> Result<(), Fault> {
         let link = self.link(id)?;
-        link.credit -= verifying_cost_bytes(&proof.signatures) as isize;
+        link.budget.charge(verifying_cost_bytes(&proof.signatures));
         let far_end = link.session.as_ref().ok_or(Fault::OutOfTurn)?.own_end.opposite();
         if self.credentials.proves_new_seat(proof, far_end)? {
             self.give_addresses(id, wanted)?;
@@ -225,7 +226,7 @@ impl Mesh {
         announcement: Announcement,
     ) -> Result<(), Fault> {
         let link = self.link(id)?;
-        link.credit -= verifying_cost_bytes(&announcement.signatures) as isize;
+        link.budget.charge(verifying_cost_bytes(&announcement.signatures));
         let Whereabouts { validator, ref address, .. } = announcement.whereabouts;
         let is_loopback = address.parse().is_ok_and(|it: PeerAddress| it.is_loopback());
         if is_loopback && !link.remote.ip().to_canonical().is_loopback() {
@@ -249,7 +250,7 @@ impl Mesh {
 
     /// Whether `validator` has links, but only to processes that have stopped signing.
     pub(super) fn has_only_stopped(&self, validator: ValidatorId) -> bool {
-        let route = self.routes.get(&Peer::Validator(validator));
+        let route = self.routes.of.get(&Peer::Validator(validator));
         route.is_some_and(|ids| {
             ids.iter().filter_map(|id| self.links.get(id)).all(|it| it.has_stopped())
         })
@@ -278,7 +279,7 @@ impl Mesh {
         let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
         for (validator, time_ms) in BTreeMap::from_iter(wanted) {
             for newer in self.directory.newer_than(validator, time_ms) {
-                link.credit -= SIGNATURE_COST_BYTES as isize;
+                link.budget.charge(SIGNATURE_COST_BYTES);
                 link.signal(&Signal::Address(newer.clone()));
             }
         }

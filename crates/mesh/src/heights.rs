@@ -2,10 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Height, ValidatorId};
-use keyturn_protocol::{Peer, To};
-
-use super::Mesh;
-use super::frame::{Encoded, Signal};
+use keyturn_protocol::Peer;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Question {
@@ -27,18 +24,4 @@ pub enum Bound {
 pub enum HeightNews {
     Asked(Peer, Question),
     Answered(ValidatorId, u64, Height),
-}
-
-impl Mesh {
-    /// Puts `question` to each process of `validator`.
-    pub fn ask_height(&mut self, validator: ValidatorId, question: Question) {
-        let ask = Signal::AskHeight(question);
-        for id in self.routes.get(&Peer::Validator(validator)).cloned().unwrap_or_default() {
-            self.step(id, |mesh, id| mesh.link(id).map(|link| link.signal(&ask)));
-        }
-    }
-
-    pub fn tell_height(&mut self, peer: Peer, nonce: u64, height: Height) {
-        self.send(To::One(peer), &Encoded::signal(&Signal::Height { nonce, height }));
-    }
 }

@@ -2,10 +2,13 @@
 //!
 //! It runs on its caller's thread and never blocks outside [`Mesh::poll`]. A message costs one
 //! read on the way in, and all that is sent to a peer between two flushes shares one write.
+//! A node [splits](Mesh::split) it over two threads, so that votes have one to themselves.
 
 mod accepting;
 mod address;
+mod apart;
 mod board;
+mod budget;
 mod channel;
 mod counters;
 pub mod descriptors;
@@ -19,10 +22,11 @@ mod identity;
 mod limits;
 mod link;
 mod loading;
+mod orders;
 mod outbox;
+mod pairing;
 mod process;
 mod pulse;
-mod ration;
 mod reproving;
 mod resolver;
 mod routes;
@@ -44,12 +48,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use accepting::Backlog;
+use accepting::{Backlog, Door};
 pub use address::{AddressError, PeerAddress};
+pub use apart::{DataLinks, VoteLinks};
 pub use board::{Board, Condition, Contact, Standbys};
+use budget::Rations;
 pub use counters::Counters;
 use descriptors::Descriptors;
-use dialer::{Dialer, FIRST_TARGET, Linked, TargetId};
+use dialer::{Dialer, FIRST_TARGET};
 use directory::Directory;
 use fault::Fault;
 pub use frame::Encoded;
@@ -63,10 +69,13 @@ use keyturn_crypto::Keyring;
 use keyturn_protocol::{Dialect, Message, Peer};
 pub use limits::{Allowance, RECENT_COMMITTEES};
 use limits::{MESSAGE_BYTES_A_TURN, READ_BYTES, WRITE_BYTES};
-use link::{Link, LinkId};
+use link::{Link, LinkId, Opening};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
+pub use orders::Order;
+pub use pairing::Handover;
 use process::ProcessKey;
+use routes::Routes;
 use signing::SigningQueue;
 use tls::Tls;
 use uplink::Uplink;
@@ -86,15 +95,25 @@ pub enum News {
     /// More of a long response of sync has come. It is told at most once a tick.
     Arriving(Peer),
     Height(HeightNews),
+    /// Only [`VoteLinks`] gets this.
+    Votes(Handover),
+}
+
+/// The links that wait for a turn at something.
+#[derive(Default)]
+struct Due {
+    read: BTreeSet<LinkId>,
+    /// Links that a vote waits for, and then those that anything does.
+    vote: VecDeque<LinkId>,
+    write: VecDeque<LinkId>,
+    prove: Vec<LinkId>,
 }
 
 pub struct Mesh {
     poll: Poll,
     events: Events,
     waker: Arc<Waker>,
-    listener: TcpListener,
-    /// Where it listens.
-    address: SocketAddr,
+    door: Door,
     tls: Tls,
     process_key: ProcessKey,
     dialer: Dialer,
@@ -113,28 +132,15 @@ pub struct Mesh {
     links: BTreeMap<LinkId, Box<Link>>,
     last_link: LinkId,
     hellos: u64,
-    /// The links that carry what is sent to each peer: one for each of its processes.
-    routes: BTreeMap<Peer, Vec<LinkId>>,
-    /// Follows from the routes.
-    linked: Linked,
-    listed_validators: Vec<ValidatorId>,
-    /// Whether a route has changed since the last [`Self::reroute`], which the next tick then runs.
-    must_reroute: bool,
-    /// The validators that are read slowly, each with the ticks for which that lasts.
-    throttled: BTreeMap<ValidatorId, u32>,
-    /// The bytes a second that each link is read for unasked, if that is limited.
-    ration: Option<usize>,
-    to_read: BTreeSet<LinkId>,
-    /// Links that a vote waits for, and then those that anything does.
-    to_vote: VecDeque<LinkId>,
-    to_write: VecDeque<LinkId>,
-    to_prove: Vec<LinkId>,
+    routes: Routes,
+    /// Once the mesh is [split](Self::split): each validator's link that has a vote connection.
+    pairs: Option<BTreeMap<ValidatorId, LinkId>>,
+    rations: Rations,
+    due: Due,
     /// The links whose queues may hold transfers.
     with_transfers: BTreeSet<LinkId>,
     descriptors: Descriptors,
     is_loading: bool,
-    backlog: Backlog,
-    greetings_left: usize,
     next_tick: Instant,
     last_warning: Option<Instant>,
 
@@ -162,8 +168,12 @@ impl Mesh {
             signing: SigningQueue::start(waker.clone())?,
             waker,
             poll,
-            address,
-            listener,
+            door: Door {
+                listener,
+                address,
+                backlog: Backlog::Empty,
+                greetings_left: limits::GREETING_BURST,
+            },
             tls: Tls::new(tls::dialects(Dialect::NEWEST)).map_err(io::Error::other)?,
             process_key: ProcessKey::generate(),
             genesis,
@@ -180,21 +190,13 @@ impl Mesh {
             board: Arc::default(),
             uplink: Uplink::new(None, Instant::now()),
             hellos: 0,
-            routes: BTreeMap::new(),
-            linked: Linked::default(),
-            listed_validators: Vec::new(),
-            must_reroute: false,
-            throttled: BTreeMap::new(),
-            ration: None,
-            to_read: BTreeSet::new(),
-            to_vote: VecDeque::new(),
-            to_write: VecDeque::new(),
-            to_prove: Vec::new(),
+            routes: Routes::default(),
+            pairs: None,
+            rations: Rations::default(),
+            due: Due::default(),
             with_transfers: BTreeSet::new(),
             descriptors: Descriptors::of_this_process(),
             is_loading: false,
-            backlog: Backlog::Empty,
-            greetings_left: limits::GREETING_BURST,
             next_tick: Instant::now(),
             last_warning: None,
             scratch: vec![0; READ_BYTES],
@@ -266,14 +268,14 @@ impl Mesh {
 
     /// Closes a peer's links. It may come back.
     pub fn disconnect(&mut self, peer: Peer, cause: &'static str) {
-        for id in self.routes.get(&peer).cloned().unwrap_or_default() {
+        for id in self.routes.of.get(&peer).cloned().unwrap_or_default() {
             self.close(id, Fault::Misbehaved(cause));
         }
     }
 
     /// Reads every link of a validator slowly for the next ten minutes, new links too.
     pub fn throttle(&mut self, validator: ValidatorId) {
-        if self.throttled.insert(validator, limits::THROTTLE_TICKS).is_none() {
+        if self.rations.throttled.insert(validator, limits::THROTTLE_TICKS).is_none() {
             tracing::warn!(
                 validator = validator.0,
                 "a validator sends garbage, and is read slowly"
@@ -285,11 +287,15 @@ impl Mesh {
     /// Flushes, waits at most `patience` for anything to happen, and gives each socket one turn.
     pub fn poll(&mut self, patience: Duration, news: &mut Vec<News>) -> io::Result<()> {
         self.flush();
+        self.wait(patience, news)
+    }
+
+    fn wait(&mut self, patience: Duration, news: &mut Vec<News>) -> io::Result<()> {
         let is_idle =
-            self.to_read.len() + self.to_prove.len() + self.news.len() == 0 && !self.can_accept();
+            self.due.read.len() + self.due.prove.len() + self.news.len() == 0 && !self.can_accept();
         let now = Instant::now();
         let to_tick = self.next_tick.saturating_duration_since(now);
-        let to_turn = if self.to_vote.len() + self.to_write.len() == 0 {
+        let to_turn = if self.due.vote.len() + self.due.write.len() == 0 {
             to_tick
         } else {
             self.uplink.pause(now)
@@ -315,28 +321,28 @@ impl Mesh {
         for event in &self.events {
             let Token(id) = event.token();
             if event.token() == LISTENER {
-                self.backlog = Backlog::Waiting;
+                self.door.backlog = Backlog::Waiting;
             } else if id >= FIRST_TARGET {
                 connected.extend(self.dialer.connected(id).map(|socket| (socket, id)));
             } else if let Some(link) = self.links.get_mut(&id) {
                 let could_write = link.channel.can_write();
                 link.channel.note(event);
                 if link.can_read() {
-                    self.to_read.insert(id);
+                    self.due.read.insert(id);
                 }
                 if link.channel.can_write() && !could_write {
-                    self.to_write.push_back(id);
+                    self.due.write.push_back(id);
                 }
             }
         }
         for ((socket, remote), index) in connected {
-            self.open(socket, remote, Some(index));
+            self.open(socket, remote, Opening::Dialled(index));
         }
     }
 
     fn read(&mut self) {
         let (mut handshakes, mut message_bytes) = (Vec::new(), 0);
-        for id in mem::take(&mut self.to_read) {
+        for id in mem::take(&mut self.due.read) {
             let Some(link) = self.links.get(&id) else { continue };
             if link.peer().is_none() {
                 handshakes.push(id);
@@ -345,7 +351,7 @@ impl Mesh {
             if message_bytes >= MESSAGE_BYTES_A_TURN
                 && link.channel.deframer.unfinished_bytes() > READ_BYTES
             {
-                self.to_read.insert(id);
+                self.due.read.insert(id);
                 continue;
             }
             let told = self.news.len();
@@ -366,10 +372,10 @@ impl Mesh {
         }
         let Some(link) = self.links.get(&id) else { return };
         if link.can_read() {
-            self.to_read.insert(id);
+            self.due.read.insert(id);
         }
         if link.channel.can_write() && !could_write {
-            self.to_write.push_back(id);
+            self.due.write.push_back(id);
         }
     }
 
@@ -377,16 +383,18 @@ impl Mesh {
         self.links.get_mut(&id).map(AsMut::as_mut).ok_or(Fault::Closed)
     }
 
-    fn open(&mut self, socket: TcpStream, remote: SocketAddr, dialed: Option<TargetId>) {
+    fn open(&mut self, socket: TcpStream, remote: SocketAddr, opening: Opening) {
         self.last_link += 1;
-        match Link::open(socket, remote, dialed, &self.tls, self.poll.registry(), self.last_link) {
+        match Link::open(socket, remote, opening, &self.tls, self.poll.registry(), self.last_link) {
             Ok(link) => {
                 self.links.insert(self.last_link, Box::new(link));
-                self.to_write.push_back(self.last_link);
+                self.due.write.push_back(self.last_link);
             }
             Err(fault) => {
                 tracing::debug!(%remote, %fault, "cannot open a link");
-                dialed.into_iter().for_each(|index| self.dialer.closed(index));
+                if let Opening::Dialled(target) = opening {
+                    self.dialer.closed(target);
+                }
             }
         }
     }
@@ -403,6 +411,7 @@ impl Mesh {
         let mut link = self.links.remove(&id)?;
         // A peer with another genesis or format learns the cause from this node's hello.
         let _ = link.channel.write(WRITE_BYTES);
+        self.unpair(&link);
         let (remote, peer) = (link.remote, link.peer());
         link.dialed.into_iter().for_each(|target| self.dialer.closed(target));
         self.counters.refused_links.fetch_add(fault.is_refusal().into(), Relaxed);

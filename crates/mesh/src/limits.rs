@@ -100,6 +100,8 @@ pub fn verifying_cost_bytes(signatures: &Signatures) -> usize {
     SIGNATURE_COST_BYTES * (signatures.verifying_time().as_micros() as usize).max(100) / 100
 }
 
+/// What the connections of one thread may hold of unfinished messages, beyond one of the longest.
+pub const HELD_BYTES: usize = 64 << 20;
 /// When links hold too much memory, guests lose theirs first unless together they hold less than this.
 pub const GUESTS_HELD_BYTES: usize = 16 << 20;
 
@@ -107,7 +109,7 @@ pub const GUESTS_HELD_BYTES: usize = 16 << 20;
 const ITEM_BYTES: usize = 128;
 
 /// What one link may take.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Allowance {
     /// The longest message, unless its cargo has a longer limit below.
     pub message_bytes: usize,
@@ -171,6 +173,6 @@ impl Allowance {
 
     /// The most that all links together may hold of messages half read and bulk ones unsent.
     pub fn held_bytes(&self) -> usize {
-        self.transfers_bytes.max(self.history_bytes) + (64 << 20)
+        self.transfers_bytes.max(self.history_bytes) + HELD_BYTES
     }
 }

@@ -1,6 +1,5 @@
 //! One link: its channel, and all that is known of its far end.
 
-use std::cmp::Reverse;
 use std::net::SocketAddr;
 use std::time::Instant;
 
@@ -9,28 +8,35 @@ use keyturn_chain::ValidatorId;
 use keyturn_crypto::Hash;
 use keyturn_protocol::{Dialect, Peer};
 use mio::net::TcpStream;
-use mio::{Interest, Registry, Token};
+use mio::{Registry, Token};
 
 use super::board::Condition;
+use super::budget::Budget;
 use super::channel::{Channel, Traffic};
 use super::dialer::{Dialer, Origin, TargetId};
 use super::directory::Announcement;
 use super::fault::Fault;
 use super::frame::{Encoded, Incoming, Signal};
 use super::identity::{Credentials, End, Identity, Prover, Side};
-use super::limits::{Allowance, HANDSHAKE_TICKS, RETELL_TICKS, TICKS_A_SECOND};
+use super::limits::{Allowance, HANDSHAKE_TICKS, RETELL_TICKS};
 use super::loading::Loaders;
+use super::pairing::Pairing;
 use super::process::Instance;
 use super::pulse::Pulse;
-use super::ration::Ration;
 use super::tls::Tls;
 use crate::PeerAddress;
 
-/// Round trips count as alike in steps of this.
-const ALIKE_MS: u128 = 32;
-
 /// Rises with each link, and is its token in the poll.
 pub type LinkId = usize;
+
+/// How a connection has come about.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Opening {
+    Accepted,
+    Dialled(TargetId),
+    /// It is to become a link's vote connection, and may not have connected yet.
+    ForVotes,
+}
 
 pub struct Link {
     pub channel: Channel,
@@ -38,10 +44,10 @@ pub struct Link {
     pub side: Side,
     /// The address that this node dialled, until the dialer knows who answered there.
     pub dialed: Option<TargetId>,
-    pub allowance: Allowance,
-    /// The bytes that may be read before the next tick.
-    pub credit: isize,
-    pub ration: Ration,
+    pub budget: Budget,
+    pub pairing: Pairing,
+    /// Whether the peer has said that its votes now come on the vote connection.
+    pub has_peer_moved: bool,
     pub age_ticks: u32,
     /// Whether it carries what is sent to its peer.
     pub is_routed: bool,
@@ -94,27 +100,32 @@ impl Link {
     pub fn open(
         mut socket: TcpStream,
         remote: SocketAddr,
-        dialed: Option<TargetId>,
+        opening: Opening,
         tls: &Tls,
         registry: &Registry,
         id: LinkId,
     ) -> Result<Self, Fault> {
-        let interest = Interest::READABLE | Interest::WRITABLE;
-        let side = if dialed.is_some() {
-            registry.reregister(&mut socket, Token(id), interest)?;
-            Side::Dialer
-        } else {
-            registry.register(&mut socket, Token(id), interest)?;
-            Side::Acceptor
+        let (side, dialed) = match opening {
+            Opening::Accepted => (Side::Acceptor, None),
+            Opening::Dialled(target) => (Side::Dialer, Some(target)),
+            Opening::ForVotes => (Side::Dialer, None),
         };
+        if dialed.is_some() {
+            registry.deregister(&mut socket)?;
+        }
+        let mut channel = Channel::new(socket, super::tls::begin(tls, opening)?)?;
+        channel.enter(registry, Token(id))?;
+        if opening == Opening::ForVotes {
+            channel.await_connection();
+        }
         Ok(Self {
-            channel: Channel::new(socket, super::tls::begin(tls, side)?)?,
+            channel,
             remote,
             side,
             dialed,
-            allowance: Allowance::STRANGER,
-            credit: Allowance::STRANGER.bytes_a_second as isize,
-            ration: Ration::default(),
+            budget: Budget::new(Allowance::STRANGER),
+            pairing: Pairing::Single,
+            has_peer_moved: false,
             age_ticks: 0,
             is_routed: false,
             awaits_greeting: side == Side::Acceptor,
@@ -137,54 +148,36 @@ impl Link {
         Some(session.identity.validator().map_or(guest, Peer::Validator))
     }
 
-    /// Far peers come first, as near ones have time to spare. Peers alike come in random order, or
-    /// all validators' votes would meet on one peer's link at a time.
-    pub fn place_in_broadcast(&self) -> impl Ord + use<> {
-        let round_trip = self.session.as_ref().map(|session| session.pulse.round_trip());
-        (Reverse(round_trip.map(|time| time.as_millis() / ALIKE_MS)), rand::random::<u16>())
-    }
-
     pub fn can_read(&self) -> bool {
-        self.channel.readable && self.held.is_none() && self.credit > 0 && self.ration.has_room()
-    }
-
-    pub fn allow(&mut self, allowance: Allowance) {
-        let [old, new] = [self.allowance, allowance].map(|it| it.bytes_a_second as isize);
-        self.credit = new.min(self.credit + (new - old).max(0));
-        self.allowance = allowance;
+        self.channel.readable && self.held.is_none() && self.budget.has_room()
     }
 
     pub fn signal(&mut self, signal: &Signal) {
         if self.session.as_ref().is_some_and(|session| !session.done_sent) {
             // Signals get room beyond the messages', but a peer that never reads can fill that too.
-            self.channel.outbox.push(&Encoded::signal(signal), 2 * self.allowance.queue_bytes);
+            self.channel
+                .outbox
+                .push(&Encoded::signal(signal), 2 * self.budget.allowance.queue_bytes);
         }
     }
 
-    pub fn tick(&mut self, credentials: &Credentials, traffic: Traffic) -> Result<(), Fault> {
+    pub fn tick(
+        &mut self,
+        credentials: &Credentials,
+        traffic: Traffic,
+        ration: Option<usize>,
+    ) -> Result<(), Fault> {
         self.age_ticks = self.age_ticks.saturating_add(1);
         if self.age_ticks.is_multiple_of(RETELL_TICKS) {
             (self.told_condition, self.told_address) = (None, None);
         }
-        let (rate, is_throttled) = (self.allowance.bytes_a_second as isize, self.credit <= 0);
-        self.credit = rate.min(self.credit + rate / TICKS_A_SECOND as isize);
+        let is_unread = self.budget.tick(ration);
         let Some(session) = self.session.as_mut().filter(|session| session.greeting.is_some())
         else {
             return if self.age_ticks > HANDSHAKE_TICKS { Err(Fault::Silent) } else { Ok(()) };
         };
         session.identity.tick(credentials);
-        if is_throttled && self.credit > -rate {
-            // It is this node that does not listen. A peer deep in debt is left to time out.
-            session.pulse.heard();
-        }
-        let is_moving = match self.channel.is_flushed() {
-            true => traffic.has_read && self.channel.deframer.unfinished_bytes() > 0,
-            false => traffic.has_written,
-        };
-        if is_moving {
-            session.pulse.excuse();
-        }
-        if session.pulse.tick(!session.loaders.any())? {
+        if session.pulse.watch(&self.channel, traffic, is_unread, !session.loaders.any())? {
             self.signal(&Signal::Ping);
         }
         Ok(())

@@ -60,7 +60,7 @@ impl Link {
         let session = self.session.as_mut().ok_or(Fault::OutOfTurn)?;
         let votes = session.loaders.peer.take().ok_or(Fault::OutOfTurn)?;
         for vote in votes.iter().filter(|_| self.is_routed) {
-            self.channel.outbox.push(vote, self.allowance.queue_bytes);
+            self.channel.outbox.push(vote, self.budget.allowance.queue_bytes);
         }
         Ok(())
     }

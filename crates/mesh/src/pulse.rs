@@ -1,13 +1,18 @@
 //! When to ping a link, what its round trip is, and when it is dead.
 
+use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
 use keyturn_chain::ValidatorId;
 use keyturn_protocol::Peer;
 
 use super::Mesh;
+use super::channel::{Channel, Traffic};
 use super::fault::Fault;
 use super::limits::{DEAD_TICKS, MAX_PING_GAP_TICKS, PING_GAP_FACTOR, PONG_PATIENCE, QUIET_TICKS};
+
+/// Round trips count as alike in steps of this.
+const ALIKE_MS: u128 = 32;
 
 pub struct Pulse {
     /// The newest samples. Queues and busy processors only ever add to one, so the least counts.
@@ -38,6 +43,12 @@ impl Pulse {
         self.samples.into_iter().fold(Duration::MAX, Duration::min)
     }
 
+    /// Far peers come first, as near ones have time to spare. Peers alike come in random order, or
+    /// all validators' votes would meet on one peer's link at a time.
+    pub fn place_in_broadcast(&self) -> impl Ord + use<> {
+        (Reverse(self.round_trip().as_millis() / ALIKE_MS), rand::random::<u16>())
+    }
+
     pub fn quiet_ticks(&self) -> u32 {
         self.quiet_ticks
     }
@@ -55,7 +66,7 @@ impl Pulse {
 
     /// Long messages are moving, behind which a ping or its pong may wait. To close a link that is only
     /// slow would lose them, and they would be sent again.
-    pub fn excuse(&mut self) {
+    fn excuse(&mut self) {
         self.excused_at = Instant::now();
         self.heard();
     }
@@ -69,8 +80,29 @@ impl Pulse {
         self.round_trip() != before
     }
 
+    /// As [`Self::tick`], after the `traffic` of the last one. A peer that `is_unread` is not silent.
+    pub fn watch(
+        &mut self,
+        channel: &Channel,
+        traffic: Traffic,
+        is_unread: bool,
+        measures: bool,
+    ) -> Result<bool, Fault> {
+        if is_unread {
+            self.heard();
+        }
+        let is_moving = match channel.is_flushed() {
+            true => traffic.has_read && channel.deframer.unfinished_bytes() > 0,
+            false => traffic.has_written,
+        };
+        if is_moving {
+            self.excuse();
+        }
+        self.tick(measures)
+    }
+
     /// Says whether to send a ping now. Unless it `measures`, it only looks for a sign of life.
-    pub fn tick(&mut self, measures: bool) -> Result<bool, Fault> {
+    fn tick(&mut self, measures: bool) -> Result<bool, Fault> {
         self.quiet_ticks += 1;
         self.ticks_to_ping = self.ticks_to_ping.saturating_sub(1);
         let is_deaf =
@@ -97,7 +129,7 @@ impl Mesh {
     /// take half as many messages as the votes do. A link that has died is still found by the pings
     /// that measure it.
     pub fn hear_of(&mut self, signer: ValidatorId) {
-        for id in self.routes.get(&Peer::Validator(signer)).into_iter().flatten() {
+        for id in self.routes.of.get(&Peer::Validator(signer)).into_iter().flatten() {
             if let Some(session) = self.links.get_mut(id).and_then(|link| link.session.as_mut()) {
                 session.pulse.heard_of();
             }

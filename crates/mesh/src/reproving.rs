@@ -22,11 +22,12 @@ impl Mesh {
         });
         let turns = self.links.len().div_ceil(REPROOF_TICKS as usize);
         let settled = settled.into_iter().sample(&mut rand::rng(), turns);
-        self.to_prove = settled.into_iter().chain(pressing).map(|(id, _)| *id).collect();
+        self.due.prove = settled.into_iter().chain(pressing).map(|(id, _)| *id).collect();
     }
 
     pub(super) fn prove(&mut self) {
-        for id in self.to_prove.split_off(self.to_prove.len().saturating_sub(COSTLY_STEPS_A_TURN)) {
+        for id in self.due.prove.split_off(self.due.prove.len().saturating_sub(COSTLY_STEPS_A_TURN))
+        {
             self.step(id, Self::refresh_proofs);
         }
     }

@@ -11,8 +11,20 @@ use super::dialer::Linked;
 use super::fault::Fault;
 use super::limits::{Allowance, MAX_GUESTS_A_HOST, MAX_INSTANCES, THROTTLED_BYTES_A_SECOND};
 use super::link::{Link, LinkId, Session};
+use super::pairing::{Change, Handover};
 use super::process::Instance;
 use super::{Mesh, News};
+
+/// The links that carry what is sent to each peer, and what follows from them.
+#[derive(Default)]
+pub struct Routes {
+    /// One link for each of a peer's processes.
+    pub of: BTreeMap<Peer, Vec<LinkId>>,
+    pub linked: Linked,
+    listed_validators: Vec<ValidatorId>,
+    /// Whether a route has changed since the last [`Mesh::reroute`], which the next tick then runs.
+    pub are_stale: bool,
+}
 
 /// The processes that can be written to, each with its number as a guest.
 fn guest_numbers(links: &BTreeMap<LinkId, Box<Link>>) -> impl Iterator<Item = (Instance, u64)> {
@@ -44,27 +56,30 @@ impl Mesh {
         let mut its_links = self.links.iter_mut().filter(|(_, link)| link.peer() == Some(peer));
         match (peer, its_links.next(), its_links.next()) {
             (Peer::Validator(_), None, _) => {
-                self.news.extend(self.routes.remove(&peer).map(|_| News::Unlinked(peer)));
+                self.news.extend(self.routes.of.remove(&peer).map(|_| News::Unlinked(peer)));
             }
             (Peer::Validator(validator), Some((&id, link)), None)
-                if !self.routes.contains_key(&peer)
-                    && !self.throttled.contains_key(&validator)
+                if !self.routes.of.contains_key(&peer)
+                    && !self.rations.throttled.contains_key(&validator)
                     && link.session.as_ref().is_some_and(|session| !session.done_sent) =>
             {
-                link.allow(Allowance::known(&self.genesis, &self.credentials));
+                link.budget.allow(Allowance::known(&self.genesis, &self.credentials));
                 link.is_routed = true;
-                self.routes.insert(peer, vec![id]);
+                self.routes.of.insert(peer, vec![id]);
                 self.tell_linked(peer, id);
             }
             _ => return self.reroute(),
         }
-        self.must_reroute = true;
+        self.routes.are_stale = true;
         self.publish_links();
     }
 
     /// Works everything out anew after any change of a link or an identity.
     pub(super) fn reroute(&mut self) {
-        self.must_reroute = false;
+        self.routes.are_stale = false;
+        for id in self.outlived_pairs() {
+            self.remove(id, Fault::Replaced);
+        }
         let configured: HashSet<_> = self.dialer.instances().collect();
         for (id, fault) in self.surplus(&configured) {
             self.remove(id, fault);
@@ -78,47 +93,60 @@ impl Mesh {
             if session
                 .identity
                 .recent_validator()
-                .is_some_and(|id| self.throttled.contains_key(&id))
+                .is_some_and(|id| self.rations.throttled.contains_key(&id))
             {
                 allowance.bytes_a_second = THROTTLED_BYTES_A_SECOND;
             }
-            link.allow(allowance);
+            if let Some(validator) =
+                link.pairing.validator().filter(|_| link.budget.allowance != allowance)
+            {
+                self.news.push(News::Votes(Handover(Change::Allow(validator, allowance))));
+            }
+            link.budget.allow(allowance);
         }
 
         let routes = self.choose_routes();
-        let gone = self.routes.keys().filter(|peer| !routes.contains_key(peer));
+        let gone = self.routes.of.keys().filter(|peer| !routes.contains_key(peer));
         self.news.extend(gone.map(|peer| News::Unlinked(*peer)));
         let routed: HashSet<_> = routes.values().flatten().collect();
         self.links.iter_mut().for_each(|(id, link)| link.is_routed = routed.contains(id));
-        let before = std::mem::replace(&mut self.routes, routes);
+        let before = std::mem::replace(&mut self.routes.of, routes);
         // A process that comes or goes behind a known name is news too.
-        let changed = self.routes.iter().filter(|(peer, ids)| before.get(peer) != Some(ids));
+        let changed = self.routes.of.iter().filter(|(peer, ids)| before.get(peer) != Some(ids));
         let told = changed.map(|(peer, ids)| {
             let is_new = |id: &&LinkId| before.get(peer).is_none_or(|old| !old.contains(id));
             (*peer, *ids.iter().find(is_new).unwrap_or(&ids[0]))
         });
         Vec::from_iter(told).into_iter().for_each(|(peer, id)| self.tell_linked(peer, id));
-        self.linked = self.survey();
+        self.routes.linked = self.survey();
         let listed: HashSet<_> = self.dialer.configured_instances().collect();
         let sessions = self.links.values().filter(|link| link.is_routed).flat_map(|it| &it.session);
         let listed = sessions.filter(|it| listed.contains(&it.instance));
         let listed = BTreeSet::from_iter(listed.filter_map(|it| it.identity.validator()));
-        self.listed_validators = listed.into_iter().collect();
+        let listed = Vec::from_iter(listed);
+        if listed != self.routes.listed_validators {
+            self.hand_over(|_| Change::Listed(listed.clone()));
+            self.routes.listed_validators = listed;
+        }
         self.publish_links();
     }
 
     /// Tells of `peer`, with the round trip of its link `id`.
     pub(super) fn tell_linked(&mut self, peer: Peer, id: LinkId) {
         let session = |id: &LinkId| self.links.get(id)?.session.as_ref();
-        let routed = self.routes.get(&peer).into_iter().flatten().filter_map(session);
+        let routed = self.routes.of.get(&peer).into_iter().flatten().filter_map(session);
         if let (Some(measured), Some(dialect)) = (session(&id), routed.map(|it| it.dialect).min()) {
-            self.news.push(News::Linked(peer, measured.pulse.round_trip(), dialect));
+            let linked = News::Linked(peer, measured.pulse.round_trip(), dialect);
+            if let Peer::Validator(id) = peer {
+                self.hand_over(|mesh| Change::Route(id, mesh.routes.of[&peer].clone()));
+            }
+            self.news.push(linked);
         }
     }
 
     /// The linked validators that were found at the operator's `peers`. Any other may have chosen to call.
     pub fn listed_validators(&self) -> &[ValidatorId] {
-        &self.listed_validators
+        &self.routes.listed_validators
     }
 
     fn survey(&self) -> Linked {
@@ -133,7 +161,7 @@ impl Mesh {
     }
 
     fn linked_validators(&self) -> impl Iterator<Item = ValidatorId> {
-        self.routes.keys().filter_map(|peer| match peer {
+        self.routes.of.keys().filter_map(|peer| match peer {
             Peer::Validator(id) => Some(*id),
             Peer::Guest(_) => None,
         })
@@ -147,7 +175,7 @@ impl Mesh {
     fn publish_links(&self) {
         let validators = self.linked_validators().count();
         self.counters.linked_validators.store(validators as u64, Relaxed);
-        self.counters.linked_guests.store((self.routes.len() - validators) as u64, Relaxed);
+        self.counters.linked_guests.store((self.routes.of.len() - validators) as u64, Relaxed);
         let mut contacts = self.board.contacts.lock();
         contacts.values_mut().for_each(|contact| contact.is_linked = false);
         self.linked_validators().for_each(|id| contacts.entry(id).or_default().is_linked = true);

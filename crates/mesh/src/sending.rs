@@ -13,6 +13,7 @@ use super::channel::Channel;
 use super::frame::{Encoded, Precedence};
 use super::limits::WITH_A_VOTE_BYTES;
 use super::link::LinkId;
+use super::pairing::Pairing;
 
 impl Mesh {
     /// Queues a message for the next flush. A link whose queue is full goes without it.
@@ -34,32 +35,36 @@ impl Mesh {
     fn send_to(&mut self, peers: impl RangeBounds<Peer>, but: Option<Peer>, message: &Encoded) {
         let (mut sent, mut dropped, mut turns) = (0, 0, Vec::new());
         let is_vote = message.precedence == Precedence::Vote;
-        let routes = self.routes.range(peers).filter(|(peer, _)| Some(**peer) != but);
+        let routes = self.routes.of.range(peers).filter(|(peer, _)| Some(**peer) != but);
         for id in routes.flat_map(|(_, ids)| ids) {
             let link = self.links.get_mut(id).expect("a route names a link");
             let session = link.session.as_mut().expect("a routed link has said hello");
             if session.dialect < message.dialect || session.loaders.withholds(message) {
                 continue;
             }
+            let place = session.pulse.place_in_broadcast();
             if message.is_request {
-                link.ration.note_request();
-                self.to_read.extend(link.can_read().then_some(*id));
+                link.budget.note_request();
+                self.due.read.extend(link.can_read().then_some(*id));
+            }
+            if message.goes_with_votes && matches!(link.pairing, Pairing::Moved(_)) {
+                continue;
             }
             if is_vote || !link.channel.can_write() {
-                turns.push((link.place_in_broadcast(), *id));
+                turns.push((place, *id));
             }
             if message.precedence == Precedence::Transfers {
                 self.with_transfers.insert(*id);
             }
-            let is_taken = link.channel.outbox.push(message, link.allowance.queue_bytes);
+            let is_taken = link.channel.outbox.push(message, link.budget.allowance.queue_bytes);
             *if is_taken { &mut sent } else { &mut dropped } += 1;
         }
         turns.sort_unstable();
         let turns = turns.into_iter().map(|(_, id)| id);
         if is_vote {
-            self.to_vote.extend(turns);
+            self.due.vote.extend(turns);
         } else {
-            self.to_write.extend(turns);
+            self.due.write.extend(turns);
         }
         self.counters.sent_messages.fetch_add(sent, Relaxed);
         self.counters.dropped_messages.fetch_add(dropped, Relaxed);
@@ -80,9 +85,9 @@ impl Mesh {
     /// Votes go first, so that none waits for a batch on its way to other peers.
     pub fn flush(&mut self) {
         let (mut total, mut unfinished) = (0, Vec::new());
-        while !self.to_vote.is_empty()
+        while !self.due.vote.is_empty()
             && let Some(room) = self.room()
-            && let Some(id) = self.to_vote.pop_front()
+            && let Some(id) = self.due.vote.pop_front()
         {
             total +=
                 self.take_turn(id, |channel| channel.write_one_group(room.min(WITH_A_VOTE_BYTES)));
@@ -91,19 +96,19 @@ impl Mesh {
         if !unfinished.is_empty() {
             self.queue_once(unfinished);
         }
-        for _ in 0..self.to_write.len() {
-            let Some(room) = self.room().filter(|_| self.to_vote.is_empty()) else { break };
-            let Some(id) = self.to_write.pop_front() else { break };
+        for _ in 0..self.due.write.len() {
+            let Some(room) = self.room().filter(|_| self.due.vote.is_empty()) else { break };
+            let Some(id) = self.due.write.pop_front() else { break };
             total += self.take_turn(id, |channel| channel.write(room));
-            self.to_write.extend(self.has_more(id).then_some(id));
+            self.due.write.extend(self.has_more(id).then_some(id));
         }
         self.counters.sent_bytes.fetch_add(total as u64, Relaxed);
     }
 
     /// Adds those of `ids` that do not wait for a turn already.
     fn queue_once(&mut self, ids: Vec<LinkId>) {
-        let mut queued: BTreeSet<_> = self.to_write.iter().copied().collect();
-        self.to_write.extend(ids.into_iter().filter(|id| queued.insert(*id)));
+        let mut queued: BTreeSet<_> = self.due.write.iter().copied().collect();
+        self.due.write.extend(ids.into_iter().filter(|id| queued.insert(*id)));
     }
 
     fn room(&self) -> Option<usize> {

@@ -2,7 +2,6 @@
 
 use std::mem;
 use std::net::SocketAddr;
-use std::sync::atomic::Ordering::Relaxed;
 
 use keyturn_chain::Format;
 use keyturn_protocol::Peer;
@@ -12,7 +11,6 @@ use super::fault::Fault;
 use super::frame::{Hello, Incoming, Signal};
 use super::heights::HeightNews;
 use super::identity::{End, Identity, Proof};
-use super::limits::MESSAGE_COST_BYTES;
 use super::link::{Greeting, Link, LinkId, Session};
 use super::loading::Loaders;
 use super::process::{self, Instance};
@@ -27,12 +25,17 @@ impl Mesh {
         let mut incoming = mem::take(&mut self.incoming);
         let read = link.channel.read(&mut self.scratch, &mut incoming);
         let bytes = *read.as_ref().unwrap_or(&0);
-        link.credit -= (bytes + incoming.len() * MESSAGE_COST_BYTES) as isize;
-        link.ration.spend(bytes);
-        self.counters.received_bytes.fetch_add(bytes as u64, Relaxed);
+        link.budget.spend(bytes, incoming.len());
+        self.counters.note_read(bytes);
         match &mut link.session {
             Some(session) if bytes > 0 => session.pulse.heard(),
-            None if !link.channel.tls.is_handshaking() => {
+            None if link.channel.tls.is_handshaking() => {}
+            None if tls::is_for_votes(&link.channel.tls) => {
+                read?;
+                link.channel.deframer.check(&link.budget.allowance)?;
+                return self.join(id, incoming);
+            }
+            None => {
                 link.held = Some(mem::take(&mut incoming));
                 self.begin_session(id)?;
             }
@@ -44,7 +47,7 @@ impl Mesh {
         self.incoming = incoming;
         read?;
         let link = self.link(id)?;
-        link.channel.deframer.check(&link.allowance)
+        link.channel.deframer.check(&link.budget.allowance)
     }
 
     fn begin_session(&mut self, id: LinkId) -> Result<(), Fault> {
@@ -98,7 +101,7 @@ impl Mesh {
     ) -> Result<(), Fault> {
         let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
         let own_end = link.session.insert(session).own_end;
-        let (network, port) = (self.credentials.network, self.address.port());
+        let (network, port) = (self.credentials.network, self.door.address.port());
         let (process, is_loading) = (self.process_key.prove(&network, own_end), self.is_loading);
         link.signal(&Signal::Hello(Hello {
             format: Format,
@@ -110,7 +113,7 @@ impl Mesh {
         }));
         let held = link.held.take();
         if link.can_read() {
-            self.to_read.insert(id);
+            self.due.read.insert(id);
         }
         held.into_iter().flatten().try_for_each(|item| self.handle(id, item))
     }
@@ -123,7 +126,7 @@ impl Mesh {
                 _ => Err(Fault::OutOfTurn),
             };
         };
-        let is_linked = self.routes.contains_key(&peer);
+        let is_linked = self.routes.of.contains_key(&peer);
         match incoming {
             Incoming::Message(mut message, cargo, bytes) => {
                 // This node deletes history on that promise, and nothing proves it.
@@ -132,17 +135,19 @@ impl Mesh {
                 {
                     *promise = Default::default();
                 }
-                link.allowance.check(cargo, bytes)?;
-                self.counters.received_messages.fetch_add(1, Relaxed);
+                link.budget.allowance.check(cargo, bytes)?;
+                self.counters.note_received(&message, bytes);
                 self.news.extend(is_linked.then_some(News::Message(peer, message, bytes)));
             }
-            Incoming::Signal(Signal::Hello(_)) => return Err(Fault::OutOfTurn),
+            Incoming::Signal(Signal::Hello(_) | Signal::Join(_)) => return Err(Fault::OutOfTurn),
+            Incoming::Signal(Signal::Invite) => self.on_invited(id)?,
+            Incoming::Signal(Signal::Moved) => self.on_peer_moved(id)?,
             Incoming::Signal(Signal::Proof(proof)) => session.identity.keep(proof),
             Incoming::Signal(Signal::Loaded) => link.on_peer_loaded()?,
             Incoming::Signal(Signal::LacksKey(validator)) => link.heard_keyless = validator,
             Incoming::Signal(Signal::Ping) => link.signal(&Signal::Pong),
             Incoming::Signal(Signal::Pong) => {
-                if session.pulse.ponged() && is_linked {
+                if session.pulse.ponged() && is_linked && link.pairing.validator().is_none() {
                     self.tell_linked(peer, id);
                 }
             }
@@ -160,7 +165,7 @@ impl Mesh {
                     self.board.contacts.lock().entry(from).or_default().condition = Some(condition);
                     let had_stopped = link.has_stopped();
                     link.heard_condition = Some(condition);
-                    self.must_reroute |= link.has_stopped() != had_stopped;
+                    self.routes.are_stale |= link.has_stopped() != had_stopped;
                 }
                 (Signal::Address(announcement), _)
                     if matches!(peer, Peer::Validator(_)) || link.is_listed_guest(&self.dialer) =>

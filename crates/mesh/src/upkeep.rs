@@ -18,17 +18,18 @@ impl Mesh {
     pub(super) fn tick(&mut self) {
         self.next_tick = Instant::now() + TICK;
         let suite = self.credentials.committees.front().map_or(Suite::CLASSICAL, |it| it.suite);
-        self.greetings_left = (self.greetings_left + greetings_a_tick(suite)).min(GREETING_BURST);
-        if self.backlog == Backlog::Stuck {
-            self.backlog = Backlog::Waiting;
+        self.door.greetings_left =
+            (self.door.greetings_left + greetings_a_tick(suite)).min(GREETING_BURST);
+        if self.door.backlog == Backlog::Stuck {
+            self.door.backlog = Backlog::Waiting;
         }
-        if self.must_reroute {
+        if self.routes.are_stale {
             self.reroute();
         }
         self.gossip();
         let condition = self.board.condition();
         let lacks_key = condition.trouble() == Some(Absence::NoKey);
-        let mut keyless = BTreeSet::new();
+        let (mut keyless, mut unpaired) = (BTreeSet::new(), Vec::new());
         let address = self.discovery.as_ref().and_then(|discovery| discovery.own.as_ref());
         // With hundreds of links each visit misses the cache, so one visit does all that is usual.
         let (mut failed, mut unrouted, mut has_changed, mut held_bytes) =
@@ -38,26 +39,30 @@ impl Mesh {
             if !self.is_loading {
                 link.tell_loaded();
             }
-            link.ration.tick(self.ration);
             let traffic = link.channel.take_traffic();
             if traffic.has_read && link.is_routed && link.channel.deframer.is_amid_history() {
                 self.news.extend(peer.map(News::Arriving));
             }
-            failed.extend(link.tick(&self.credentials, traffic).err().map(|fault| (id, fault)));
+            failed.extend(
+                link.tick(&self.credentials, traffic, self.rations.unasked)
+                    .err()
+                    .map(|fault| (id, fault)),
+            );
+            unpaired.extend((self.pairs.is_some() && link.is_due_to_pair()).then_some(id));
             link.tell(condition, address, &self.dialer);
             link.tell_keyless(self.credentials.validator.filter(|_| lacks_key));
             keyless.extend(link.keyless_validator(&self.dialer));
             has_changed |= link.peer() != peer;
             held_bytes += link.channel.held_bytes();
             unrouted.extend((!link.is_routed).then_some(id));
-            self.to_read.extend(link.can_read().then_some(id));
-            self.to_write.extend((link.channel.can_write() && !could_write).then_some(id));
+            self.due.read.extend(link.can_read().then_some(id));
+            self.due.write.extend((link.channel.can_write() && !could_write).then_some(id));
         }
         *self.board.keyless.lock() = keyless;
         for (id, fault) in failed {
             has_changed |= self.remove(id, fault).is_some();
         }
-        self.throttled.retain(|_, ticks_left| {
+        self.rations.throttled.retain(|_, ticks_left| {
             *ticks_left -= 1;
             has_changed |= *ticks_left == 0;
             *ticks_left > 0
@@ -67,8 +72,9 @@ impl Mesh {
         }
         self.queue_proofs();
         unrouted.into_iter().for_each(|id| self.step(id, Self::retire));
+        self.pair(unpaired);
         self.shed_memory(held_bytes);
-        self.dialer.tick(self.poll.registry(), &self.linked);
+        self.dialer.tick(self.poll.registry(), &self.routes.linked);
     }
 
     /// Winds down a link that another link to the same process has replaced.

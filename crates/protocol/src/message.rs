@@ -1,9 +1,10 @@
 //! What nodes say to each other.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Certificate, Height, Round, ValidatorId, Vote};
+use keyturn_chain::{Certificate, Height, Rejection, Round, ValidatorId, Vote};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Bundle};
 use keyturn_mempool::{Draft, Peer};
@@ -92,6 +93,12 @@ pub enum Consensus {
         asked_ms: u64,
         wall_ms: u64,
     } = 19,
+    /// Asks for the mark of this number.
+    AskMark(u32) = 30,
+    /// It comes behind all the batches that its sender had for the receiver when it was asked.
+    Mark(u32) = 31,
+    /// The sender's word of that mark, which waits for no batch.
+    MarkSent(u32) = 32,
 }
 
 impl Consensus {
@@ -119,6 +126,7 @@ impl Consensus {
             | Self::Clock { .. }
             | Self::AskClock { .. }
             | Self::TimedClock { .. } => Dialect::Four,
+            Self::AskMark(_) | Self::Mark(_) | Self::MarkSent(_) => Dialect::Five,
         }
     }
 
@@ -202,6 +210,65 @@ impl Cargo {
 }
 
 impl Message {
+    /// As [`keyturn_chain::decode`], but it encodes no batch again to hash it.
+    pub fn decode(bytes: &[u8]) -> Result<Self, Rejection> {
+        Self::decode_with(bytes, Batch::decode_first)
+    }
+
+    /// The same for a vote connection. It decodes nothing that holds transfers or history.
+    pub fn decode_among_votes(bytes: &[u8]) -> Result<Self, Rejection> {
+        const MISPLACED: &str = "data has come on a vote connection";
+        if matches!(Cargo::of(bytes), Cargo::Transfers | Cargo::History) {
+            return Err(Rejection::Malformed(MISPLACED.to_owned()));
+        }
+        Self::decode_with(bytes, |_| Err(io::Error::other(MISPLACED)))
+    }
+
+    fn decode_with(
+        bytes: &[u8],
+        read_batch: fn(&mut &[u8]) -> io::Result<Batch>,
+    ) -> Result<Self, Rejection> {
+        let read_item = |rest: &mut &[u8]| match rest.strip_prefix(&[0]) {
+            Some(batch) => {
+                *rest = batch;
+                read_batch(rest).map(|batch| Item::Batch(batch.into()))
+            }
+            None => Item::deserialize(rest),
+        };
+        let read = || {
+            let (message, mut rest);
+            match bytes {
+                [0, 2, batch @ ..] => {
+                    rest = batch;
+                    message = Consensus::Batch(read_batch(&mut rest)?.into());
+                }
+                [0, 15, list @ ..] => {
+                    rest = list;
+                    let items = (0..u32::deserialize(&mut rest)?).map(|_| read_item(&mut rest));
+                    message = Consensus::Relayed(Arc::new(items.collect::<io::Result<_>>()?));
+                }
+                _ => return borsh::from_slice(bytes),
+            }
+            <()>::try_from_slice(rest).map(|()| Self::Consensus(message))
+        };
+        let malformed = |error: io::Error| Rejection::Malformed(error.to_string());
+        read().map_err(|error| error.downcast().unwrap_or_else(malformed))
+    }
+
+    /// Whether it takes a link's vote connection. Between the two connections no order holds.
+    pub fn goes_with_votes(&self) -> bool {
+        match self {
+            Self::Consensus(Consensus::Relayed(items)) => {
+                !items.iter().any(|item| matches!(item, Item::Batch(_)))
+            }
+            Self::Consensus(Consensus::Batch(_) | Consensus::Forward(_) | Consensus::Mark(_)) => {
+                false
+            }
+            Self::Consensus(_) => !self.is_bulk(),
+            Self::Request(_) | Self::Response(_) => false,
+        }
+    }
+
     /// The oldest dialect that has it. A link of an older one goes without it.
     pub fn dialect(&self) -> Dialect {
         match self {

@@ -69,9 +69,19 @@ impl Tls {
         Ok(Self { key: key_hash, client: client.into(), server: server.into() })
     }
 
+    /// Has it answer calls for one more protocol, which [`Self::dial`] does not offer.
+    pub fn also_accepting(mut self, protocol: &[u8]) -> Self {
+        Arc::make_mut(&mut self.server).alpn_protocols.push(protocol.to_vec());
+        self
+    }
+
     pub fn dial(&self) -> Result<ClientConnection, Error> {
+        self.dial_for(self.client.alpn_protocols.clone())
+    }
+
+    pub fn dial_for(&self, protocols: Vec<Vec<u8>>) -> Result<ClientConnection, Error> {
         let name = ServerName::try_from("keyturn").expect("a valid name");
-        ClientConnection::new(self.client.clone(), name)
+        ClientConnection::new_with_alpn(self.client.clone(), name, protocols)
     }
 
     pub fn accept(&self) -> Result<ServerConnection, Error> {

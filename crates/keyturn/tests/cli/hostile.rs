@@ -23,7 +23,7 @@ const MAX_RSS_KB: u64 = 300_000;
 const HONEST: [usize; 3] = [0, 1, 2];
 const EVERYONE: To = To::Validators { first: None };
 
-fn metric(net: &Localnet, index: usize, name: &str) -> u64 {
+pub fn metric(net: &Localnet, index: usize, name: &str) -> u64 {
     use std::io::{Read, Write};
     let address = net.network.validators[index].api.trim_start_matches("http://");
     let (mut stream, mut text) = (TcpStream::connect(address).unwrap(), String::new());

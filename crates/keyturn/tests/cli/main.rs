@@ -69,6 +69,8 @@ mod support;
 mod token;
 #[cfg(feature = "protocol-2")]
 mod upgrade;
+#[cfg(feature = "protocol-2")]
+mod upgrade_from_0_4;
 mod verdicts;
 mod version_3;
 #[cfg(feature = "protocol-2")]

@@ -40,7 +40,7 @@ impl TestPeer {
                 News::Linked(peer, ..) => drop(self.peers.insert(peer)),
                 News::Unlinked(peer) => drop(self.peers.remove(&peer)),
                 News::Message(peer, message, _) => messages.push((peer, message)),
-                News::Height(_) | News::Arriving(_) => {}
+                News::Height(_) | News::Arriving(_) | News::Votes(_) => {}
             }
         }
         messages

@@ -165,7 +165,7 @@ impl Clock {
 impl Thread {
     pub fn usual_delay(self) -> Duration {
         Duration::from_micros(match self {
-            Self::Net => 500,
+            Self::Net | Self::Data => 500,
             Self::Checks | Self::Verifier | Self::Api => 3_000,
             Self::Log | Self::Executor | Self::Serve => 8_000,
             Self::Upkeep => 400_000,

@@ -122,6 +122,11 @@ impl Rule {
         Self { only: Some(Filter::Kinds(kinds.into())), ..self }
     }
 
+    /// Only what takes a link's data connection, so that votes and drafts run ahead of it.
+    pub fn of_data(self) -> Self {
+        self.only(|message| !message.goes_with_votes())
+    }
+
     /// Only the replies of sync that carry bodies or a snapshot, so that headers run ahead of them.
     pub fn of_state(self) -> Self {
         self.only(|message| match message {

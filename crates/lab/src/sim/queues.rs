@@ -13,6 +13,8 @@ use keyturn_storage::{MemoryChain, Proofs};
 #[serde(rename_all = "lowercase")]
 pub enum Thread {
     Net,
+    /// It reads and writes the data connections.
+    Data,
     Checks,
     Log,
     Executor,
@@ -23,8 +25,9 @@ pub enum Thread {
 }
 
 impl Thread {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Net,
+        Self::Data,
         Self::Checks,
         Self::Log,
         Self::Executor,

@@ -99,7 +99,9 @@ impl Simulation {
             Fault::Delay => {
                 let most = self.rng.millis(100..=3_000);
                 let effect = self.rng.one_of([Effect::Delay(most), Effect::Repeat(4 * most)]);
-                self.impose_for(lasts, Rule::new(others, group, effect).both_ways());
+                let rule = Rule::new(others, group, effect).both_ways();
+                let is_of_data = most.as_millis().is_multiple_of(3);
+                self.impose_for(lasts, if is_of_data { rule.of_data() } else { rule });
             }
             Fault::Censor => self.censor(group, lasts),
             Fault::Pause => {

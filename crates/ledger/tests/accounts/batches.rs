@@ -32,14 +32,15 @@ fn a_batch_is_the_same_however_it_was_made() {
     let made = of_each_kind();
     let encoding = encode(&(made.lane(), made.height(), &**made));
     assert_eq!(made.hash(), Hash::of(Domain::new("keyturn/1/batch"), &encoding));
-    let mut longer = Bytes::from([&encoding[..], b"rest"].concat());
+    let longer = Bytes::from([&encoding[..], b"rest"].concat());
+    let mut rest = &longer[..];
     assert!(Batch::decode(longer.clone()).is_err());
     let decoded = [
         decode::<Batch>(&encoding).unwrap(),
         Batch::decode(encoding.clone().into()).unwrap(),
-        Batch::decode_first(&mut longer).unwrap(),
+        Batch::decode_first(&mut rest).unwrap(),
     ];
-    assert_eq!(&longer[..], b"rest");
+    assert!(rest == b"rest" && longer.is_unique());
     for batch in decoded {
         assert_eq!((&batch, &*batch, encode(&batch)), (&*made, &**made, encoding.clone()));
         assert_eq!((batch.cost(), batch.members()), (made.cost(), 4));

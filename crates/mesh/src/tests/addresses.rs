@@ -42,11 +42,11 @@ fn an_address_that_comes_to_stand_for_another_peer_is_dialled_again() {
     // Validator 2 takes over the address, and the link to validator 1 lives on.
     let [old, new, _] = &mut nodes[..] else { unreachable!() };
     for mesh in [&mut old.mesh, &mut new.mesh] {
-        mesh.poll.registry().deregister(&mut mesh.listener).unwrap();
+        mesh.poll.registry().deregister(&mut mesh.door.listener).unwrap();
     }
-    mem::swap(&mut old.mesh.listener, &mut new.mesh.listener);
+    mem::swap(&mut old.mesh.door.listener, &mut new.mesh.door.listener);
     run_until(&mut nodes, |nodes| {
-        nodes[1].mesh.backlog = Backlog::Waiting;
+        nodes[1].mesh.door.backlog = Backlog::Waiting;
         nodes[2].peers == [validator(1), validator(2)].into()
     });
     assert_eq!(nodes[2].unlinks, 0);
@@ -56,10 +56,10 @@ fn an_address_that_comes_to_stand_for_another_peer_is_dialled_again() {
 fn a_look_at_who_answers_leaves_the_link_that_exists() {
     let mut nodes = full_mesh(&[0, 1]);
     run_until(&mut nodes, is_full_mesh);
-    let (routes, links) = (nodes[0].mesh.routes.clone(), nodes[0].mesh.last_link);
+    let (routes, links) = (nodes[0].mesh.routes.of.clone(), nodes[0].mesh.last_link);
     run_until(&mut nodes, |nodes| nodes[0].mesh.last_link >= links + 3);
     run_until(&mut nodes, is_full_mesh);
-    assert_eq!(nodes[0].mesh.routes, routes);
+    assert_eq!(nodes[0].mesh.routes.of, routes);
 }
 
 #[test]
@@ -78,7 +78,7 @@ fn validators_find_each_other_through_a_keyless_node_that_they_list() {
     nodes.extend((0..4).map(|id| TestNode::dialing(Some(id), &keyless)));
     for node in &mut nodes[1..] {
         // As if it listened on all interfaces, so that only its links show it its address.
-        node.mesh.address.set_ip(std::net::Ipv4Addr::UNSPECIFIED.into());
+        node.mesh.door.address.set_ip(std::net::Ipv4Addr::UNSPECIFIED.into());
         node.mesh.discover(None, [].into());
     }
     run_until(&mut nodes, is_full_mesh);
@@ -256,7 +256,7 @@ fn a_caller_that_seems_to_listen_at_another_validators_address_does_not_stand_in
     nodes[0].mesh.discover(None, [(ValidatorId(2), shared.into())].into());
     nodes[0].mesh.next_tick += Duration::from_secs(600);
     nodes.push(TestNode::dialing(Some(1), &[nodes[0].address]));
-    nodes[2].mesh.address = shared;
+    nodes[2].mesh.door.address = shared;
     run_until(&mut nodes, |nodes| nodes[0].peers.contains(&validator(1)));
     nodes[0].mesh.next_tick = Instant::now();
     run_until(&mut nodes, |nodes| nodes[0].peers.contains(&validator(2)));
@@ -269,7 +269,7 @@ fn a_loopback_address_is_not_taken_from_another_machine() {
     run_until(&mut nodes, is_full_mesh);
     let (id, prover) = (ValidatorId(1), nodes[1].mesh.prover.clone().unwrap());
     let mesh = &mut nodes[0].mesh;
-    let link = mesh.routes[&validator(1)][0];
+    let link = mesh.routes.of[&validator(1)][0];
     for (from, is_taken) in [([192, 0, 2, 1], false), ([127, 0, 0, 1], true)] {
         mesh.link(link).unwrap().remote.set_ip(from.into());
         let at = Whereabouts { validator: id, time_ms: 1, address: "127.0.0.1:1".into() };

@@ -34,7 +34,7 @@ pub fn batch(bytes: usize) -> Batch {
     Batch::new(ValidatorId(0), Height(3), Bundle { controls: Vec::new(), transfers })
 }
 
-fn vote(id: u32, suite: Suite) -> Vote {
+pub fn vote(id: u32, suite: Suite) -> Vote {
     let genesis = genesis("test");
     let (network, committee) = (genesis.hash(), genesis.committee().hash());
     Vote::sign(&network, committee, STATEMENT, ValidatorId(id), &signer(id, suite))
@@ -270,4 +270,15 @@ fn a_batch_is_named_by_the_hash_of_its_encoding() {
     let (batch, domain) = (batch(600), keyturn_crypto::Domain::new("keyturn/1/batch"));
     let encoded = encode(&batch);
     assert_eq!((batch.hash(), batch.bytes() as usize), (Hash::of(domain, &encoded), encoded.len()));
+}
+
+#[test]
+fn a_message_whose_batches_keep_their_bytes_decodes_as_any_other() {
+    let shown = |decoded: Result<Message, _>| decoded.ok().map(|it| format!("{it:?}"));
+    for (message, seed) in messages().iter().flat_map(|it| (0..300).map(move |seed| (it, seed))) {
+        let whole = encode(message);
+        let bytes =
+            if seed == 0 { whole } else { mutate(&whole, &mut StdRng::seed_from_u64(seed)) };
+        assert_eq!(shown(Message::decode(&bytes)), shown(decode(&bytes)), "seed {seed}");
+    }
 }

@@ -169,8 +169,9 @@ fn a_throttled_validator_is_read_slowly_also_on_a_new_link_until_that_lapses() {
     run_until(&mut nodes, |nodes| nodes[0].heard.len() == 5);
     // A second's worth is the burst.
     assert!(started.elapsed() > Duration::from_secs(1));
-    nodes[0].mesh.throttled.insert(ValidatorId(1), 1);
-    let is_quick = |link: &Link| link.allowance.bytes_a_second > Allowance::GUEST.bytes_a_second;
+    nodes[0].mesh.rations.throttled.insert(ValidatorId(1), 1);
+    let is_quick =
+        |link: &Link| link.budget.allowance.bytes_a_second > Allowance::GUEST.bytes_a_second;
     run_until(&mut nodes, |nodes| nodes[0].mesh.links.values().any(|link| is_quick(link)));
 }
 
@@ -178,10 +179,10 @@ fn a_throttled_validator_is_read_slowly_also_on_a_new_link_until_that_lapses() {
 fn a_peer_is_read_only_up_to_the_ration_until_it_is_asked_for_something() {
     let mut nodes = full_mesh(&[0, 1]);
     run_until(&mut nodes, |nodes| nodes.iter().all(|node| node.mesh.links.len() == 1));
-    nodes[0].mesh.set_ration(Some(1000));
+    nodes[0].mesh.obey(Order::Ration(Some(1000)));
     nodes[0].mesh.tick();
     (0..5).for_each(|_| nodes[1].mesh.send(EVERYONE, &Encoded::new(&large(1 << 19))));
-    let link = |node: &TestNode| node.mesh.links.values().next().unwrap().ration.has_room();
+    let link = |node: &TestNode| node.mesh.links.values().next().unwrap().budget.has_room();
     run_until(&mut nodes, |nodes| !link(&nodes[0]));
     (0..20).for_each(|_| nodes.iter_mut().for_each(TestNode::step));
     assert_eq!(nodes[0].heard.len(), 0);

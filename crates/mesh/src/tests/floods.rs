@@ -23,7 +23,7 @@ fn strangers_call(to: SocketAddr) -> std::net::TcpStream {
 fn strangers_handshake(stranger: &mut TestNode, to: SocketAddr) {
     let mut socket = TcpStream::from_std(strangers_call(to));
     stranger.mesh.poll.registry().register(&mut socket, Token(0), Interest::READABLE).unwrap();
-    stranger.mesh.open(socket, to, Some(FIRST_TARGET));
+    stranger.mesh.open(socket, to, Opening::Dialled(FIRST_TARGET));
 }
 
 /// Validator 0, with a kernel's queue as long as a real node's.
@@ -59,7 +59,7 @@ fn links_within(turns: usize, nodes: &mut [TestNode], mut each_turn: impl FnMut(
 fn empty_calls_use_up_no_greeting_and_take_no_validators_place() {
     for are_closed in [true, false] {
         let mut nodes = vec![host()];
-        (nodes[0].mesh.greetings_left, nodes[0].mesh.descriptors.handshakes) = (1, 16);
+        (nodes[0].mesh.door.greetings_left, nodes[0].mesh.descriptors.handshakes) = (1, 16);
         let address = nodes[0].address;
         let flood =
             || Vec::from_iter((0..200).map(|_| strangers_call(address)).filter(|_| !are_closed));
@@ -78,7 +78,7 @@ fn a_strangers_handshakes_leave_greetings_for_a_validator() {
     (0..100).for_each(|_| strangers_handshake(&mut nodes[1], address));
     nodes[1].step();
     add_validators_call(&mut nodes);
-    nodes[0].mesh.greetings_left = 0;
+    nodes[0].mesh.door.greetings_left = 0;
     assert!(!links_within(20, &mut nodes, || ()), "greetings are rationed");
     nodes[0].mesh.tick();
     assert!(links_within(500, &mut nodes, || ()));
@@ -93,7 +93,7 @@ fn calls_that_drip_bytes_do_not_take_every_step_of_a_turn() {
     add_validators_call(&mut nodes);
     let drip = || calls.iter_mut().for_each(|call| call.write_all(&[1]).unwrap());
     assert!(links_within(500, &mut nodes, drip));
-    assert!(nodes[0].mesh.greetings_left >= GREETING_BURST - 21, "each call is charged once");
+    assert!(nodes[0].mesh.door.greetings_left >= GREETING_BURST - 21, "each call is charged once");
 }
 
 /// Makes one signature for each permit.

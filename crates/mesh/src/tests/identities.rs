@@ -82,7 +82,7 @@ fn old_links_take_turns_to_prove_new_keys_and_keep_their_standing_meanwhile() {
     for node in &mut nodes {
         node.mesh.links.values_mut().for_each(|link| link.age_ticks += limits::REPROOF_TICKS + 1);
         node.mesh.extend_schedule([committee(1, Suite::HYBRID)]);
-        assert_eq!(node.mesh.to_prove.len(), 1);
+        assert_eq!(node.mesh.due.prove.len(), 1);
     }
     run_until(&mut nodes, |nodes| {
         let mut sessions =
@@ -98,9 +98,9 @@ fn old_links_take_turns_to_prove_new_keys_and_keep_their_standing_meanwhile() {
 fn a_node_with_no_state_gives_old_keys_no_grace() {
     let mut nodes = full_mesh(&[0, 1]);
     nodes[0].mesh.extend_schedule([committee(1, Suite::HYBRID), committee(2, Suite::LATTICE)]);
-    assert!(nodes[0].mesh.routes.contains_key(&validator(1)));
+    assert!(nodes[0].mesh.routes.of.contains_key(&validator(1)));
     nodes[0].mesh.end_grace();
-    assert!(!nodes[0].mesh.routes.contains_key(&validator(1)));
+    assert!(!nodes[0].mesh.routes.of.contains_key(&validator(1)));
 }
 
 #[test]
@@ -186,7 +186,7 @@ fn a_forger_of_retired_lattice_keys_does_not_keep_a_process_from_being_dialled()
         }
         nodes[1].mesh.dialer.set_addresses([].into());
         nodes[0].mesh.disconnect(validator(1), "the test cuts the link");
-        run_until(&mut nodes, |nodes| nodes[0].mesh.routes.contains_key(&validator(1)));
+        run_until(&mut nodes, |nodes| nodes[0].mesh.routes.of.contains_key(&validator(1)));
     }
 }
 
@@ -197,9 +197,9 @@ fn a_question_about_the_height_and_its_answer_arrive() {
         nodes.iter().all(|it| (routed(it), it.mesh.links.len()) == (1, 1))
     });
     let question = Question { nonce: 7, wanted: Bound::OwnCommits };
-    nodes[0].mesh.ask_height(ValidatorId(1), question);
+    nodes[0].mesh.send(To::One(validator(1)), &Encoded::ask_height(question));
     run_until(&mut nodes, |nodes| !nodes[1].heights.is_empty());
-    nodes[1].mesh.tell_height(validator(0), 7, Height(5));
+    nodes[1].mesh.send(To::One(validator(0)), &Encoded::tell_height(7, Height(5)));
     run_until(&mut nodes, |nodes| !nodes[0].heights.is_empty());
     assert_eq!(nodes[0].heights, [HeightNews::Answered(ValidatorId(1), 7, Height(5))]);
     assert_eq!(nodes[1].heights, [HeightNews::Asked(validator(0), question)]);

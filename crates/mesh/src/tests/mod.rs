@@ -6,6 +6,7 @@ mod delivery;
 mod floods;
 mod identities;
 mod loading;
+mod pairs;
 mod restarts;
 mod strangers;
 
@@ -64,6 +65,13 @@ fn credentials(genesis: &Genesis, id: Option<u32>) -> Credentials {
 /// A small message that a test can tell by its number.
 fn numbered(number: u64) -> Message {
     Message::Consensus(Consensus::Presence { height: Height(number), voting: true })
+}
+
+fn number_of(message: &Message) -> Option<u64> {
+    match message {
+        Message::Consensus(Consensus::Presence { height, .. }) => Some(height.0),
+        _ => None,
+    }
 }
 
 /// A message of about `bytes`.
@@ -132,13 +140,11 @@ impl TestNode {
                     self.unlinks += 1;
                 }
                 News::Arriving(_) => self.arrivals += 1,
+                News::Votes(_) => unreachable!("the vote thread takes that"),
                 News::Height(news) => self.heights.push(news),
                 News::Message(peer, message, _) => {
                     assert!(self.peers.contains(&peer), "{peer:?} speaks before it is linked");
-                    self.heard.push(match message {
-                        Message::Consensus(Consensus::Presence { height, .. }) => Some(height.0),
-                        _ => None,
-                    });
+                    self.heard.push(number_of(&message));
                 }
             }
         }
@@ -160,7 +166,7 @@ fn unlinked_mesh(ids: &[u32]) -> Vec<TestNode> {
 }
 
 fn routed(node: &TestNode) -> usize {
-    node.mesh.routes.values().flatten().count()
+    node.mesh.routes.of.values().flatten().count()
 }
 
 #[track_caller]

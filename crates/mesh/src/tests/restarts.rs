@@ -47,7 +47,7 @@ fn sixty_three_validators_that_restart_behind_one_address_all_get_in() {
     let start = |id| TestNode::new(genesis.clone(), Some(id), listener(), &host);
     let are_in = |nodes: &mut [TestNode]| {
         nodes[0].peers.len() == nodes.len() - 1
-            && nodes[1..].iter().all(|node| !node.mesh.routes.is_empty())
+            && nodes[1..].iter().all(|node| !node.mesh.routes.of.is_empty())
     };
     nodes.extend((1..VALIDATORS).map(start));
     run_until(&mut nodes, are_in);

@@ -116,8 +116,8 @@ fn guests_that_leave_their_answers_unread_cost_a_validator_no_link() {
     mesh.send(EVERYONE, &Encoded::of(&large(8 << 20), true));
     (0..2).for_each(|_| mesh.send(To::Guests, &Encoded::of(&large(3 << 20), true)));
     mesh.tick();
-    assert!(mesh.routes.contains_key(&validator(1)));
-    assert!((2..=MAX_GUESTS_A_HOST).contains(&mesh.routes.len()), "{}", mesh.routes.len());
+    assert!(mesh.routes.of.contains_key(&validator(1)));
+    assert!((2..=MAX_GUESTS_A_HOST).contains(&mesh.routes.of.len()), "{}", mesh.routes.of.len());
 }
 
 #[derive(Clone, Copy)]

@@ -401,6 +401,10 @@ impl Scrape {
         let mesh = &counters.mesh;
         self.counter("p2p_sent_bytes", "Bytes sent to peers, TLS included", &mesh.sent_bytes);
         self.counter("p2p_received_bytes", "Bytes read from peers", &mesh.received_bytes);
+        let batches = "Bytes of batches from peers, each copy counted";
+        self.counter("p2p_received_batch_bytes", batches, &mesh.received_batch_bytes);
+        let passes = "Bytes of transfers that peers have passed to this node";
+        self.counter("p2p_received_pass_bytes", passes, &mesh.received_pass_bytes);
         self.counter("p2p_sent_messages", "Messages sent to peers", &mesh.sent_messages);
         self.counter("p2p_received_messages", "Messages from peers", &mesh.received_messages);
         self.counter(
@@ -410,6 +414,8 @@ impl Scrape {
         );
         self.counter("p2p_refused_links", "Links closed for a broken rule", &mesh.refused_links);
         self.gauge("p2p_validators", "Linked validators", mesh.linked_validators.load(Relaxed));
+        let paired = "Linked validators whose votes have a connection of their own";
+        self.gauge("p2p_vote_connections", paired, mesh.vote_connections.load(Relaxed));
         self.gauge("p2p_guests", "Linked guests", mesh.linked_guests.load(Relaxed));
         self.counter("log_syncs", "Syncs of the signing record", &counters.log_syncs);
         let seconds = ConstCounter::new(counters.log_sync_micros.load(Relaxed) as f64 / 1e6);

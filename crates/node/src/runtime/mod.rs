@@ -4,6 +4,7 @@ mod barrier;
 mod disk;
 mod executor;
 mod inbox;
+mod links;
 mod net;
 mod post;
 mod process;
@@ -33,6 +34,7 @@ use keyturn_protocol::{Input, Replica, Settings};
 use keyturn_signer::Credential;
 use keyturn_storage::{ChainReader, ChainWriter, Guard, Proofs};
 use keyturn_store::{ChainStore, DiskProbe, Keeper, SigningRecord};
+use links::{Links, SyncMail};
 use net::Net;
 use post::Post;
 use reload::Reload;
@@ -131,7 +133,10 @@ fn start_and_run(home: &Home) -> Result<()> {
         mesh.discover(config.advertise.clone(), home.learned_addresses());
         mesh.look_for(watch.standbys());
     }
-    let inbox = Inbox::new(mesh.waker());
+    mesh.begin_loading();
+    let board = mesh.board();
+    let (links, data) = Links::new(mesh, tuning.has_vote_links())?;
+    let inbox = Inbox::new(links.waker());
     let view = View { status: replica.status(), latest_attendance: replica.latest_attendance() };
     let view = tokio::sync::watch::Sender::new(view);
     let (post, queues) = Post::new(inbox.clone());
@@ -148,7 +153,7 @@ fn start_and_run(home: &Home) -> Result<()> {
         archive: reconciling.as_ref().map(|shell| shell.state.clone()),
         view: view.subscribe(),
         counters: counters.clone(),
-        board: mesh.board(),
+        board: board.clone(),
         disk: disk.clone(),
         usable_keys: watch.usable_keys(),
         voted_at: voted_at.unwrap_or_default(),
@@ -187,7 +192,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     process::spawn("home", Priority::Normal, &inbox, move |_| {
         disk::watch_home(&watched, &checkpoint)
     })?;
-    let reload = Reload::new(home.clone(), Config::clone(&config), mesh.board(), store.clone());
+    let reload = Reload::new(home.clone(), Config::clone(&config), board, store.clone());
     let (own, lease) = (post.clone(), watch.lease_term());
     process::spawn("watch", Priority::Normal, &inbox, move |_| watch.run(reload, &node, &own))?;
     let parts = Parts {
@@ -202,14 +207,18 @@ fn start_and_run(home: &Home) -> Result<()> {
         origin,
     };
     let head_start = workers::start(parts, (&post, queues), home, &config, &inbox)?;
+    let sync = SyncMail { post: post.clone(), counters: counters.mesh.clone() };
+    if let Some((data, sync)) = data.zip(Some(sync.clone())) {
+        process::spawn("data", Priority::Normal, &inbox, move |_| links::run_data(data, &sync))?;
+    }
     Net {
-        mesh,
+        links,
+        sync,
         replica,
         inbox,
         post,
         head_start: Some(head_start),
         view,
-        counters,
         origin,
         collects_at,
         barrier: Default::default(),

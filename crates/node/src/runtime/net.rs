@@ -1,4 +1,4 @@
-//! The thread that owns the sockets, the timers and the replica.
+//! The vote thread, which owns the replica, its timers and the vote connections.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -7,18 +7,18 @@ use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use keyturn_mesh::{Bound, Encoded, HeightNews, Mesh, News};
-use keyturn_protocol::wiring::{self, LinkNotice, Mail};
-use keyturn_protocol::{Consensus, Event, Input, Message, Outgoing, Replica, Standing, executor};
+use keyturn_mesh::{Bound, Encoded, HeightNews, News, Order};
+use keyturn_protocol::wiring::{self, Mail};
+use keyturn_protocol::{Event, Input, Outgoing, Peer, Replica, Standing, To, executor};
 use tokio::sync::watch;
 
 use super::barrier::{Barrier, Word, are_believed};
 use super::inbox::{Command, Inbox};
+use super::links::{Links, SyncMail};
 use super::post::Post;
 use super::remote_keys::LeaseTerm;
 use super::timeline::Timeline;
-use crate::clock;
-use crate::{Counters, View};
+use crate::{View, clock};
 
 /// After a goodbye, votes that are on their way to the disk get this long to leave.
 const LINGER: Duration = Duration::from_millis(50);
@@ -26,7 +26,8 @@ const LINGER: Duration = Duration::from_millis(50);
 const MAX_FAREWELL: Duration = Duration::from_millis(500);
 
 pub struct Net {
-    pub mesh: Mesh,
+    pub links: Links,
+    pub sync: SyncMail,
     pub replica: Replica,
     pub inbox: Inbox,
     pub post: Post,
@@ -34,7 +35,6 @@ pub struct Net {
     /// the disk from a node that catches up.
     pub head_start: Option<Sender<()>>,
     pub view: watch::Sender<View>,
-    pub counters: Arc<Counters>,
     pub origin: Instant,
     /// For admission: [`Replica::collects_at`], in microseconds.
     pub collects_at: Arc<AtomicU64>,
@@ -49,24 +49,23 @@ impl Net {
     /// Returns after a clean stop, or with the first failure of any thread.
     pub fn run(mut self) -> Result<()> {
         let mut news = Vec::new();
-        self.mesh.begin_loading();
         loop {
             let wake_at =
                 self.replica.wake_at().min(self.barrier.wake_at().unwrap_or(Duration::MAX));
             let mut patience = wake_at.saturating_sub(self.origin.elapsed());
             if let Some(since) = self.stopping_since.map(|since| since.elapsed()) {
-                if since > MAX_FAREWELL || (since > LINGER && self.mesh.is_flushed()) {
+                if since > MAX_FAREWELL || (since > LINGER && self.links.is_flushed()) {
                     return Ok(());
                 }
                 patience = patience.min(LINGER / 5);
             }
-            self.mesh.poll(patience, &mut news)?;
+            self.links.poll(patience, &self.sync, &mut news)?;
             let now = self.origin.elapsed();
             news.drain(..).for_each(|news| self.hear(now, news));
             self.inbox.take().into_iter().try_for_each(|command| self.obey(now, command))?;
             // Votes that the signing record has released leave before the replica does more work.
-            self.mesh.flush();
-            self.replica.handle(now, Input::Unsent(self.mesh.unsent()));
+            self.links.flush();
+            self.replica.handle(now, Input::Unsent(self.links.unsent()));
             let ready = self.replica.ready(clock::now(self.origin));
             let now = self.origin.elapsed();
             wiring::route_ready(ready, |mail| self.carry(now, mail));
@@ -80,23 +79,12 @@ impl Net {
             News::Linked(peer, trip, dialect) => {
                 self.carry(now, Mail::Replica(Input::Linked(peer, trip, dialect)))
             }
-            News::Unlinked(peer) => {
-                self.post.forget_requests(peer);
-                self.carry(now, Mail::Replica(Input::Unlinked(peer)));
-            }
-            News::Arriving(peer) => {
-                _ = self.post.offer_executor(executor::Input::Arriving(peer), 0)
-            }
+            News::Unlinked(peer) => self.carry(now, Mail::Replica(Input::Unlinked(peer))),
             News::Height(news) => self.hear_of_height(now, news),
-            News::Message(peer, message, bytes) => {
-                wiring::route_message(peer, message, |mail| match mail {
-                    Mail::Executor(input) => {
-                        let is_taken = self.post.offer_executor(input, bytes);
-                        self.counters.mesh.dropped_messages.fetch_add((!is_taken).into(), Relaxed);
-                    }
-                    mail => self.carry(now, mail),
-                });
+            News::Message(peer, message, _) => {
+                wiring::route_message(peer, message, |mail| self.carry(now, mail));
             }
+            News::Arriving(_) | News::Votes(_) => unreachable!("the links take these themselves"),
         }
     }
 
@@ -106,7 +94,7 @@ impl Net {
                 Bound::Chain => self.barrier.add_peer(peer, question.nonce, now),
                 Bound::OwnCommits => {
                     if let Some(bound) = self.replica.commit_bound().filter(|_| self.may_vouch()) {
-                        self.mesh.tell_height(peer, question.nonce, bound);
+                        self.signal(peer, Encoded::tell_height(question.nonce, bound));
                     }
                 }
             },
@@ -131,10 +119,14 @@ impl Net {
             return;
         };
         outlook.commit_bound = outlook.commit_bound.filter(|_| self.may_vouch());
-        for word in self.barrier.act(now, &outlook, self.mesh.listed_validators()) {
+        for word in self.barrier.act(now, &outlook, self.links.listed_validators()) {
             match word {
-                Word::Ask(validator, question) => self.mesh.ask_height(validator, question),
-                Word::Tell(peer, nonce, height) => self.mesh.tell_height(peer, nonce, height),
+                Word::Ask(validator, question) => {
+                    self.signal(Peer::Validator(validator), Encoded::ask_height(question))
+                }
+                Word::Tell(peer, nonce, height) => {
+                    self.signal(peer, Encoded::tell_height(nonce, height))
+                }
             }
         }
     }
@@ -142,7 +134,7 @@ impl Net {
     /// Whether no read of a follower could pass its barrier, whatever the linked validators answer.
     fn lacks_peers_to_believe(&self) -> bool {
         self.replica.outlook().is_some_and(|it| {
-            !are_believed(it.linked.iter().copied(), it.committee, self.mesh.listed_validators())
+            !are_believed(it.linked.iter().copied(), it.committee, self.links.listed_validators())
         })
     }
 
@@ -152,15 +144,15 @@ impl Net {
                 self.timeline.input(now, &input, true);
                 self.replica.handle(now, input);
             }
-            Command::Links(notice) => self.tell_links(notice),
-            Command::Send(to, message) => self.mesh.send(to, &message),
+            Command::Links(notice) => self.links.obey(Order::Notice(notice)),
+            Command::Send(to, message) => self.links.obey(Order::SendEncoded(to, message)),
             Command::Committees(committees) => {
-                self.mesh.extend_schedule(committees);
+                self.links.obey(Order::Committees(committees));
                 if self.replica.outlook().is_none() {
-                    self.mesh.end_grace();
+                    self.links.obey(Order::EndGrace);
                 }
             }
-            Command::Loaded => self.mesh.end_loading(),
+            Command::Loaded => self.links.obey(Order::EndLoading),
             Command::Read(passed) => self.barrier.add_read(passed),
             Command::Stop => {
                 self.stopping_since.get_or_insert_with(Instant::now);
@@ -185,33 +177,25 @@ impl Net {
                 self.timeline.input(now, &input, false);
                 self.replica.handle(now, input);
             }
-            Mail::Send(outbox) => self.send(now, &outbox),
-            Mail::Links(notice) => self.tell_links(notice),
+            Mail::Send(outbox) => self.send(now, outbox),
+            Mail::Links(notice) => self.links.obey(Order::Notice(notice)),
             mail => self.post.batch(|post| post(mail)),
         }
     }
 
-    fn send(&mut self, now: Duration, outbox: &[Outgoing]) {
-        for alike in outbox.chunk_by(|a, b| is_same_cargo(&a.message, &b.message)) {
-            self.timeline.sent(now, alike);
-            let encoded = Encoded::new(&alike[0].message);
-            alike.iter().for_each(|outgoing| self.mesh.send(outgoing.to, &encoded));
-        }
-        self.mesh.flush();
+    fn send(&mut self, now: Duration, outbox: Vec<Outgoing>) {
+        outbox.chunks(1).for_each(|outgoing| self.timeline.sent(now, outgoing));
+        self.links.obey(Order::Send(outbox));
+        self.links.flush();
     }
 
-    fn tell_links(&mut self, notice: LinkNotice) {
-        match notice {
-            LinkNotice::HeardOf(validator) => self.mesh.hear_of(validator),
-            LinkNotice::Disconnect(peer, cause) => self.mesh.disconnect(peer, cause),
-            LinkNotice::Throttle(validator) => self.mesh.throttle(validator),
-            LinkNotice::Keys(keyring) => self.mesh.set_keyring(keyring),
-        }
+    fn signal(&mut self, peer: Peer, signal: Encoded) {
+        self.links.obey(Order::SendEncoded(To::One(peer), signal));
     }
 
     fn publish(&mut self) {
         self.collects_at.store(self.replica.collects_at().as_micros() as u64, Relaxed);
-        self.mesh.set_ration(self.replica.ration());
+        self.links.obey(Order::Ration(self.replica.ration()));
         let mut status = self.replica.status();
         status.stranded |= status.follows && self.lacks_peers_to_believe();
         if status.caught_up {
@@ -234,17 +218,6 @@ impl Net {
             view.status = status;
             true
         });
-    }
-}
-
-/// A lane sends one batch to each member of its column in turn, and a relay one bundle to each of its
-/// subscribers.
-fn is_same_cargo(a: &Message, b: &Message) -> bool {
-    use Consensus::{Batch, Relayed};
-    match (a, b) {
-        (Message::Consensus(Batch(a)), Message::Consensus(Batch(b))) => Arc::ptr_eq(a, b),
-        (Message::Consensus(Relayed(a)), Message::Consensus(Relayed(b))) => Arc::ptr_eq(a, b),
-        _ => false,
     }
 }
 

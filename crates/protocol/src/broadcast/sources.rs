@@ -15,7 +15,7 @@ use keyturn_chain::{Height, Round, ValidatorId};
 
 use super::{Columns, Item, Phase, Step, is_relayed};
 use crate::effects::{Effects, to};
-use crate::{Consensus, Feed};
+use crate::{Consensus, Feed, Lack};
 
 /// How often silent relays are looked for in one phase. By then the signers have been asked.
 const LOOKS: u32 = 8;
@@ -59,6 +59,7 @@ struct Overdue {
 struct Expected {
     phase: Phase,
     patience: Duration,
+    since: Duration,
     by: Duration,
     looks: u32,
 }
@@ -158,6 +159,10 @@ impl Sources {
     /// The relay that brings the items of `origin`, if they do not come directly.
     pub fn relay_of(&self, origin: ValidatorId) -> Option<ValidatorId> {
         self.relays.get(&self.columns.column(origin)).map(|relay| relay.id)
+    }
+
+    pub fn relays(&self) -> impl Iterator<Item = ValidatorId> {
+        self.relays.values().map(|relay| relay.id)
     }
 
     /// For each relayed column, a near member other than its relay.
@@ -347,11 +352,11 @@ impl Sources {
 
     /// A third of the weight has reached `phase`. Each relay has until `by` to bring some of it too,
     /// and each stand-in `patience` more.
-    pub fn expect(&mut self, phase: Phase, by: Duration, patience: Duration) {
+    pub fn expect(&mut self, phase: Phase, Lack { since, by }: Lack, patience: Duration) {
         if let Some(known) = self.expected.iter_mut().find(|it| it.phase == phase) {
             known.by = if known.looks == 0 { known.by.min(by) } else { known.by };
         } else if !self.relays.is_empty() && is_relayed(phase.round) {
-            self.expected.push(Expected { phase, patience, by, looks: 0 });
+            self.expected.push(Expected { phase, patience, since, by, looks: 0 });
         }
     }
 
@@ -361,13 +366,24 @@ impl Sources {
         self.awaited = Some((phase, deadline)).filter(|_| rests_on_relays);
     }
 
-    /// `lacks` says whether the height still waits for items of a phase.
-    pub fn act(&mut self, lacks: impl Fn(Phase) -> bool, fx: &mut Effects) {
+    /// `lacks` says whether the height still waits for items of a phase, and `is_sending` whether a
+    /// relay's batches are on their way.
+    pub fn act(
+        &mut self,
+        lacks: impl Fn(Phase) -> bool,
+        mut is_sending: impl FnMut(ValidatorId, Lack, &mut Effects) -> bool,
+        fx: &mut Effects,
+    ) {
         for mut expected in std::mem::take(&mut self.expected) {
             if expected.looks < LOOKS && lacks(expected.phase) {
+                let Expected { phase, since, by, .. } = expected;
+                let is_uncut = |it: &&Relay| phase.step == Step::Batch && it.cut < phase.height;
+                let mut sending =
+                    Vec::from_iter(self.relays.values().filter(is_uncut).map(|it| it.id));
+                sending.retain(|relay| is_sending(*relay, Lack { since, by }, fx));
                 if fx.every(&mut expected.by, expected.patience) {
                     expected.looks += 1;
-                    self.replace_the_silent(expected.phase, expected.patience, fx);
+                    self.replace_the_silent(phase, expected.patience, &sending, fx);
                 }
                 self.expected.push(expected);
             }
@@ -384,7 +400,13 @@ impl Sources {
     /// Replaces the relays that have brought less than half as many votes of `phase` as the middle one,
     /// and nothing lately. A relay may die after its first message, and a liar cannot move the median.
     /// One that still brings batches is only slow, and a second copy of them would make that worse.
-    fn replace_the_silent(&mut self, phase: Phase, patience: Duration, fx: &mut Effects) {
+    fn replace_the_silent(
+        &mut self,
+        phase: Phase,
+        patience: Duration,
+        sending: &[ValidatorId],
+        fx: &mut Effects,
+    ) {
         let count = |relay: &Relay| match relay.brought.0.cmp(&phase) {
             _ if phase.step == Step::Batch && relay.cut >= phase.height => self.columns.length(),
             Ordering::Less => 0,
@@ -396,7 +418,8 @@ impl Sources {
         let middle = counts.get(counts.len() / 2).map_or(1, |count| (*count).max(1));
         let is_silent =
             |it: &Relay| 2 * count(it) < middle && it.heard + patience * 3 / 4 <= fx.now;
-        let silent = self.relays.iter().filter(|(_, it)| is_silent(it));
+        let silent =
+            self.relays.iter().filter(|(_, it)| is_silent(it) && !sending.contains(&it.id));
         for column in Vec::from_iter(silent.map(|(column, _)| *column)) {
             let relay = self.relays.get_mut(&column).expect("each was just listed");
             if relay.has_failed {

@@ -168,6 +168,15 @@ impl Subscribers {
         }
     }
 
+    /// Sends at once the batches that wait for `peer`, since a mark is to follow them.
+    pub fn send_batches_for(&mut self, peer: ValidatorId, fx: &mut Effects) {
+        let is_batch = |item: &Item| matches!(item, Item::Batch(_));
+        if self.of_column.contains(&peer) && self.waiting.iter().any(is_batch) {
+            self.due = Some(fx.now);
+            self.act(fx);
+        }
+    }
+
     pub fn act(&mut self, fx: &mut Effects) {
         if self.due.take_if(|due| fx.reached(*due)).is_some() {
             self.needed = 0;
@@ -176,7 +185,7 @@ impl Subscribers {
     }
 }
 
-/// A message holds items of one kind, since a link lets votes overtake batches.
+/// A message holds items of one kind, since votes and batches take different connections.
 pub fn send_bundled(mut items: Vec<Item>, peers: &BTreeSet<ValidatorId>, fx: &mut Effects) {
     let kind = |item: &Item| item.phase().step.min(Step::Prepare);
     items.sort_by_key(kind);

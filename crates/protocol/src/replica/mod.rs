@@ -15,6 +15,7 @@ mod health;
 mod inquiries;
 mod interface;
 mod last_votes;
+mod marks;
 mod opening;
 mod outflow;
 mod outlook;
@@ -48,6 +49,7 @@ use keyturn_consensus::{Core, Input as CoreInput, Start, VoteSet};
 use keyturn_crypto::{Hash, Keys};
 use keyturn_ledger::Batch;
 use keyturn_mempool::{Ahead, BatchStore, Drafts, Limits, OwnLane, PreVerifying};
+pub(crate) use marks::Lack;
 pub use outlook::Outlook;
 pub use tuning::Tuning;
 pub(crate) use tuning::{FAR_BEHIND_BLOCKS, PROCESSES_ANSWERED, REMIND_BLOCKS};
@@ -60,6 +62,7 @@ use self::early::Early;
 use self::health::Health;
 use self::inquiries::Inquiries;
 use self::last_votes::LastVotes;
+use self::marks::Marks;
 use self::outflow::Outflow;
 use self::pacemaker::Pacemaker;
 use self::peers::{Link, Peers};
@@ -92,6 +95,7 @@ struct Context {
     time_lag: TimeLag,
     peers: Peers,
     sources: Sources,
+    marks: Marks,
     subscribers: Subscribers,
     health: Health,
     recent_votes: RecentVotes,
@@ -267,6 +271,7 @@ impl Replica {
             time_lag: TimeLag::default(),
             peers: Peers::default(),
             sources: Sources::default(),
+            marks: Marks::default(),
             subscribers: Subscribers::default(),
             health: Health::default(),
             recent_votes: RecentVotes::default(),
@@ -553,7 +558,9 @@ impl Replica {
             cx.peers.tell_executor(open, patience, &mut cx.fx);
         }
         cx.subscribers.act(&mut cx.fx);
-        cx.sources.act(|phase| rounds.lacks(phase), &mut cx.fx);
+        let is_sending =
+            |relay, lack, fx: &mut Effects| cx.marks.awaits(relay, lack, &cx.peers, fx);
+        cx.sources.act(|phase| rounds.lacks(phase), is_sending, &mut cx.fx);
         let batched = rounds.vote_batcher.take(&rounds.vote_set, &mut cx.fx);
         let repeats = self.repair.act(rounds, cx);
         for vote in batched {

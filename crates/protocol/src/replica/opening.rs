@@ -8,12 +8,13 @@ use keyturn_ledger::Batch;
 use keyturn_mempool::Limits;
 
 use super::check::Unchecked;
+use super::marks::Patience;
 use super::outflow::{Fate, Progress};
 use super::repair::Repair;
 use super::rounds::Rounds;
 use super::time_lag::Step;
 use super::tuning::{
-    BATCH_MARGIN, FALLING_BEHIND, REMIND_BLOCKS, overdue_after, relay_wait, sync_delay,
+    BATCH_MARGIN, FALLING_BEHIND, REMIND_BLOCKS, overdue_after, pull_retry, relay_wait, sync_delay,
 };
 use super::{Context, Replica};
 use crate::broadcast::Neighbour;
@@ -71,6 +72,10 @@ impl Replica {
         let opened = CoreInput::Open(open, tip.schedule.clone(), tip.occupant);
         self.rounds.insert(Rounds::new(tip, cx)).step(opened, cx);
         self.previous = closed;
+        cx.marks.advance(cx.tuning.has_vote_links().then(|| Patience {
+            for_word: cx.relay_silence() / 2,
+            for_mark: pull_retry(cx.batch_store.last_block_cost).min(cx.pacemaker.block),
+        }));
         self.ticks.advance(open, &expired, cx);
         let reach = cx.tuning.reach(cx.peers.one_way());
         let near = cx.peers.live(open).filter(|(_, round_trip)| *round_trip <= reach);

@@ -95,6 +95,13 @@ impl Replica {
                 self.cx.sources.remind(id, &mut self.cx.fx);
                 self.cx.batch_store.vouch(id, batches);
             }
+            (Consensus::AskMark(number), _) => {
+                self.cx.subscribers.send_batches_for(id, &mut self.cx.fx);
+                self.cx.fx.send(to(id), Consensus::MarkSent(number));
+                self.cx.fx.send(to(id), Consensus::Mark(number));
+            }
+            (Consensus::MarkSent(number), _) => self.cx.marks.on_sent(id, number),
+            (Consensus::Mark(number), _) => self.cx.marks.on_come(id, number),
             (Consensus::Clock { wall_ms }, _) => {
                 self.cx.clocks.note_peer(id, wall_ms, self.cx.fx.now)
             }

@@ -23,9 +23,15 @@ pub struct Tuning {
     pub reach: Option<Duration>,
     /// The fewest bytes of batches that are put in the signing record before a draft names them.
     pub recorded_ahead: Option<usize>,
+    /// Whether votes have connections and a thread of their own (journal/vote-links.md).
+    pub vote_links: Option<bool>,
 }
 
 impl Tuning {
+    pub fn has_vote_links(self) -> bool {
+        self.vote_links.unwrap_or(true)
+    }
+
     /// A node exchanges a message an item with its own column, and about three a phase with a relay
     /// of each other one. Their sum is least with this many columns. The number is odd, since ids are
     /// often dealt to two or four regions in turn.
@@ -278,7 +284,9 @@ pub fn max_certificates(signers_of_each: usize) -> usize {
 /// How long a batch may trail its proposal, at the least, before it is pulled.
 pub const PULL_GRACE: Duration = ms(30);
 /// How long a pull may take, beyond the way there and back, before another peer is asked.
-pub const PULL_RETRY: Duration = ms(100);
+pub fn pull_retry(last_block_cost: Duration) -> Duration {
+    ms(100) + 2 * last_block_cost
+}
 /// How long the `bytes` of a pull may take on top. A link that carries the load may need a whole
 /// `block` time for the `usual` bytes of a block, and any link brings a megabyte in that time.
 pub fn pull_arrival(bytes: usize, usual: usize, block: Duration) -> Duration {

@@ -74,16 +74,21 @@ impl Chore {
     }
 }
 
+/// The validators of which `message` from `peer` is a sign of life. Anyone can be a guest, so a guest's
+/// word must keep no validator's link open.
+pub fn heard_of(peer: Peer, message: &Message) -> impl Iterator<Item = ValidatorId> {
+    let items = match (peer, message) {
+        (Peer::Validator(_), Message::Consensus(Consensus::Relayed(items))) => &items[..],
+        _ => &[],
+    };
+    items.iter().map(|item| item.origin())
+}
+
 /// Routes a message that has come from `peer`.
 pub fn route_message(peer: Peer, message: Message, mut post: impl FnMut(Mail)) {
+    heard_of(peer, &message).for_each(|origin| post(Mail::Links(LinkNotice::HeardOf(origin))));
     match message {
-        Message::Consensus(message) => {
-            // Anyone can be a guest, so a guest's word must keep no validator's link open.
-            if let (Peer::Validator(_), Consensus::Relayed(items)) = (peer, &message) {
-                items.iter().for_each(|it| post(Mail::Links(LinkNotice::HeardOf(it.origin()))));
-            }
-            post(Mail::Replica(Input::Message(peer, message)));
-        }
+        Message::Consensus(message) => post(Mail::Replica(Input::Message(peer, message))),
         Message::Request(request) => post(Mail::Serve(peer, request)),
         Message::Response(response) => {
             post(Mail::Executor(executor::Input::Response(peer, response)));

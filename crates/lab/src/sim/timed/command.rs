@@ -74,6 +74,9 @@ pub struct Args {
     /// What a lane sends itself in a tick before it passes transfers on [default: as a node chooses]
     #[arg(long, value_name = "BYTES")]
     keeps: Option<std::num::NonZeroUsize>,
+    /// Let votes share their connections and thread with batches
+    #[arg(long)]
+    no_vote_links: bool,
     #[arg(long, value_name = "K", default_value_t = 1)]
     seed: u64,
     /// How many threads simulate each of the four regions. More than one pays only on idle cores
@@ -109,6 +112,7 @@ impl Args {
                     .map_or(self.columns, |_| Some(1)),
                 ticks: self.ticks,
                 keeps: self.keeps.map(usize::from),
+                vote_links: Some(!self.no_vote_links),
                 ..Tuning::default()
             },
             traced: self.trace,

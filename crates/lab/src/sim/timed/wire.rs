@@ -46,7 +46,7 @@ pub enum Payload {
     Replies(Vec<Reply>),
     Cue(Cue),
     Control(Box<Control>),
-    /// The machine's own reminder that the connection to this one may send again.
+    /// The machine's own reminder that its connection with this number may send again.
     Resume(usize),
     /// The sender now reads what this machine sends it only slowly.
     Throttle,
@@ -64,6 +64,17 @@ pub enum Frame {
     /// A piece of a bulk message that comes so slowly that a node's mesh would tell of it.
     SlowPiece,
     Message(Arc<Message>),
+}
+
+impl Frame {
+    /// Whether it takes a link's data connection. What opens and closes a link goes with the votes here,
+    /// so that none of those comes before its link.
+    pub fn is_data(&self) -> bool {
+        match self {
+            Self::Message(message) => !message.goes_with_votes(),
+            other => matches!(other, Self::SlowPiece),
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -132,6 +143,7 @@ pub struct Wire<'a> {
     mailboxes: &'a Mailboxes,
     me: usize,
     rng: SimRng,
+    /// One to each machine, and then each link's vote connection.
     connections: Vec<Connection>,
     /// The connections that may have something to send.
     busy: BTreeSet<usize>,
@@ -150,7 +162,7 @@ impl<'a> Wire<'a> {
             mailboxes,
             me,
             rng,
-            connections: mailboxes.iter().map(|_| Connection::default()).collect(),
+            connections: (0..2 * mailboxes.len()).map(|_| Connection::default()).collect(),
             busy: BTreeSet::new(),
             arriving: BinaryHeap::new(),
             passing: VecDeque::new(),
@@ -176,8 +188,10 @@ impl<'a> Wire<'a> {
 
     /// Drops what waits to go to `to`. The next payload opens a new connection.
     pub fn close(&mut self, to: usize) {
-        let is_throttled = self.connections[to].is_throttled;
-        self.connections[to] = Connection { is_throttled, ..Connection::default() };
+        for number in [to, to + self.mailboxes.len()] {
+            let is_throttled = self.connections[number].is_throttled;
+            self.connections[number] = Connection { is_throttled, ..Connection::default() };
+        }
     }
 
     pub fn is_throttled(&self) -> bool {
@@ -193,10 +207,13 @@ impl<'a> Wire<'a> {
 
     pub fn send(&mut self, now: Duration, to: usize, payload: Payload, bytes: usize) {
         let is_bulk = matches!(&payload, Payload::Peer(_, Frame::Message(it)) if it.is_bulk());
+        let is_with_votes = self.stage.scenario.tuning.has_vote_links()
+            && matches!(&payload, Payload::Peer(_, frame) if !frame.is_data());
         let unsent = Unsent { payload, bytes, left: bytes };
-        self.connections[to].queues[usize::from(is_bulk)].push_back(unsent);
+        let number = to + usize::from(is_with_votes) * self.mailboxes.len();
+        self.connections[number].queues[usize::from(is_bulk)].push_back(unsent);
         self.busy.insert(to);
-        self.resume(now, to);
+        self.resume(now, number);
     }
 
     /// The machines for which more waits than a socket takes, each with those bytes.
@@ -230,15 +247,16 @@ impl<'a> Wire<'a> {
     }
 
     /// Sends as much as the connection's window allows.
-    fn resume(&mut self, now: Duration, to: usize) {
+    fn resume(&mut self, now: Duration, number: usize) {
+        let to = number % self.mailboxes.len();
         let round_trip = self.stage.round_trip(self.me, to, now);
         let thin = self.stage.troubles(to, now).find_map(|trouble| match trouble {
             Trouble::ThinWaysIn { kbit_s } => Some(Duration::from_millis(8) / kbit_s),
             _ => None,
         });
-        let byte_time = thin.max(self.connections[to].is_throttled.then_some(THROTTLED_BYTE));
+        let byte_time = thin.max(self.connections[number].is_throttled.then_some(THROTTLED_BYTE));
         loop {
-            let connection = &mut self.connections[to];
+            let connection = &mut self.connections[number];
             connection.open_window(now, round_trip);
             let Some(queue) = connection.queues.iter().position(|it| !it.is_empty()) else {
                 return;
@@ -258,7 +276,7 @@ impl<'a> Wire<'a> {
             };
             if free_at > now {
                 if std::mem::replace(&mut connection.resumes_at, free_at) != free_at {
-                    self.post(self.me, free_at, Payload::Resume(to), 0, 0);
+                    self.post(self.me, free_at, Payload::Resume(number), 0, 0);
                 }
                 return;
             }
@@ -272,9 +290,11 @@ impl<'a> Wire<'a> {
                 _ => Payload::Piece,
             };
             let whole = connection.queues[queue].pop_front_if(|unsent| unsent.left == 0);
-            let arrival = self.transmit(now, to, piece, round_trip);
-            let connection = &mut self.connections[to];
-            connection.leaving.extend((queue == 0).then_some((self.uplink_free_at, piece)));
+            let arrival = self.transmit(now, number, piece, round_trip);
+            let connection = &mut self.connections[number];
+            connection
+                .leaving
+                .extend((queue == 0 && number == to).then_some((self.uplink_free_at, piece)));
             if let Some(byte_time) = byte_time {
                 connection.piece_leaves = now + byte_time * (piece + HEADER_BYTES) as u32;
             } else if queue == 1 {
@@ -289,14 +309,15 @@ impl<'a> Wire<'a> {
     fn transmit(
         &mut self,
         now: Duration,
-        to: usize,
+        number: usize,
         bytes: usize,
         round_trip: Duration,
     ) -> Duration {
+        let to = number % self.mailboxes.len();
         let (sending, loss_percent) = self.link(bytes + HEADER_BYTES, true, now);
         let overflows = self.uplink_free_at > now + QUEUE;
         self.uplink_free_at = self.uplink_free_at.max(now) + sending;
-        let (connection, mut leaves) = (&mut self.connections[to], self.uplink_free_at);
+        let (connection, mut leaves) = (&mut self.connections[number], self.uplink_free_at);
         // Only packets that follow show the receiver a gap. Otherwise the sender's timer finds it.
         let is_last = connection.queues.iter().all(VecDeque::is_empty);
         let mut timeout = round_trip + LEAST_TIMEOUT;
@@ -332,8 +353,8 @@ impl<'a> Wire<'a> {
     pub fn receive(&mut self, now: Duration) -> Option<Packet> {
         while self.arriving.peek().is_some_and(|packet| packet.time <= now) {
             let mut packet = self.arriving.pop()?;
-            if let Payload::Resume(to) = packet.payload {
-                self.resume(now, to);
+            if let Payload::Resume(number) = packet.payload {
+                self.resume(now, number);
             } else if let Payload::Throttle = packet.payload {
                 self.throttle(packet.from);
             } else if packet.wire_bytes == 0 {

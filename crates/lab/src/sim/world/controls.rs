@@ -164,7 +164,10 @@ impl Simulation {
         for machine in group {
             let Some(process) = &mut self.machines[machine].process else { continue };
             (process.paused, process.due) = (paused, Default::default());
-            Thread::ALL.into_iter().for_each(|thread| self.wake(machine, thread, self.now));
+            Thread::ALL
+                .into_iter()
+                .filter(|it| *it != Thread::Data)
+                .for_each(|thread| self.wake(machine, thread, self.now));
         }
     }
 

@@ -11,8 +11,8 @@ use keyturn_protocol::{Consensus, Dialect, Input, Message, Outgoing, Peer, To};
 use super::dates::is_clock;
 use super::{Event, Simulation, trace};
 use crate::sim::describe::describe;
-use crate::sim::machine::Machine;
-use crate::sim::{Group, Schemes, queues};
+use crate::sim::machine::{Machine, Thread};
+use crate::sim::{Group, Kind, Schemes, queues};
 
 /// As in the node's mesh: a silent link is closed, and an identity outlives its keys for a while.
 const DEAD_AFTER: Duration = Duration::from_secs(5);
@@ -37,6 +37,8 @@ struct End {
     proved_at: Option<Duration>,
     /// Whether the far end's clock has come, since it is this `peer`.
     has_clock: bool,
+    /// When the last of the batches that this end has sent arrives.
+    data_arrives_at: Duration,
 }
 
 impl Mesh {
@@ -122,6 +124,7 @@ impl Simulation {
             heard_at: self.now,
             proved_at: is_proved.then_some(self.now),
             has_clock: false,
+            data_arrives_at: self.now,
         };
         self.add_end(near, far, end);
     }
@@ -261,6 +264,8 @@ impl Simulation {
                 let is_outlier = self.setup.outliers && rng.percent(1);
                 let outlier = if is_outlier { rng.up_to(6 * half) } else { extra };
                 let arrival = self.now + half + rng.up_to(half) + extra.max(outlier);
+                let arrival = arrival + self.wait_for_data_threads([from, to], message);
+                let arrival = self.keep_marks_behind_batches((from, to), message, arrival);
                 let message = match self.setup.schemes {
                     Schemes::StandIn | Schemes::FullSize => message.clone(),
                     Schemes::Real => decode(&encode(message)).expect("a message decodes"),
@@ -268,6 +273,29 @@ impl Simulation {
                 self.timeline.plan(arrival, Event::Deliver { from, to, link, message });
             }
         }
+    }
+
+    fn wait_for_data_threads(&mut self, ends: [usize; 2], message: &Message) -> Duration {
+        let slow = ends.into_iter().filter_map(|machine| self.machines[machine].slow);
+        let slow = slow.filter(|(thread, _)| *thread == Thread::Data && !message.goes_with_votes());
+        slow.map(|(_, most)| self.rng.up_to(most)).sum()
+    }
+
+    /// Any message may overtake any other here, which covers all that a link's two connections can do.
+    /// But a mark says something only because it comes after the batches before it.
+    fn keep_marks_behind_batches(
+        &mut self,
+        link: (usize, usize),
+        message: &Message,
+        arrival: Duration,
+    ) -> Duration {
+        let last = &mut self.mesh.ends.get_mut(&link).expect("it was just used").data_arrives_at;
+        match message {
+            Message::Consensus(Consensus::Mark(_)) => return arrival.max(*last),
+            _ if Kind::of(message) == Kind::Batch => *last = arrival.max(*last),
+            _ => {}
+        }
+        arrival
     }
 
     pub(super) fn deliver(&mut self, from: usize, to: usize, link: u64, message: Message) {

@@ -13,7 +13,7 @@ use keyturn_crypto::Hash;
 use keyturn_mempool::Limits;
 
 use super::Context;
-use crate::{BatchRef, Block, Task, Verdict};
+use crate::{BatchRef, Block, Lack, Task, Verdict};
 
 #[derive(Debug, Default)]
 struct KnownBlock {
@@ -25,10 +25,22 @@ struct KnownBlock {
     pulls: u32,
     /// How many of its batches were missing at the last look.
     lacking: usize,
+    lacking_since: Option<Duration>,
     asked: BTreeSet<ValidatorId>,
     recorded: bool,
     executing: bool,
     verdict: Option<Verdict>,
+}
+
+/// A round whose draft names batches that are not here.
+#[derive(Debug)]
+struct Incomplete {
+    round: Round,
+    lacking: usize,
+    /// Stand-ins are asked at its end.
+    lack: Lack,
+    /// The columns whose stand-ins were asked.
+    asked: BTreeSet<u32>,
 }
 
 #[derive(Debug, Default)]
@@ -42,8 +54,7 @@ pub struct Blocks {
     /// The last round whose leader's draft was taken up, and when the executor was done with it.
     /// Each round gets one.
     speculated: Option<(Round, Duration)>,
-    /// A round whose draft names batches that are not here, how many, and when stand-ins are asked.
-    incomplete: Option<(Round, usize, Duration)>,
+    incomplete: Option<Incomplete>,
     committing: bool,
 }
 

@@ -3,18 +3,17 @@
 use std::collections::BTreeSet;
 use std::f64::consts::GOLDEN_RATIO;
 use std::sync::Arc;
-use std::time::Duration;
 
 use keyturn_chain::{Height, Round, ValidatorId};
 use keyturn_consensus::VoteSet;
 use keyturn_crypto::Hash;
 use keyturn_ledger::Batch;
 
-use super::{Blocks, KnownBlock};
+use super::{Blocks, Incomplete, KnownBlock};
 use crate::effects::to;
 use crate::replica::Context;
-use crate::replica::tuning::{PULL_GRACE, PULL_RETRY, pull_arrival};
-use crate::{BatchRef, Block, Consensus, Event, Want};
+use crate::replica::tuning::{PULL_GRACE, pull_arrival, pull_retry};
+use crate::{BatchRef, Block, Consensus, Event, Lack, Want};
 
 impl Blocks {
     /// Whether a batch of `lane` that came from another peer tells against that lane. If a third of
@@ -59,7 +58,15 @@ impl Blocks {
             None => PULL_GRACE.max(cx.pacemaker.to_proposal.typical()) * u32::from(on_its_way),
         };
         let pull_at = *known.pull_at.get_or_insert_with(|| cx.fx.now + grace());
-        if cx.relies_on_sync || !cx.fx.reached(pull_at) {
+        if cx.relies_on_sync {
+            return None;
+        }
+        let is_awaited = count > 0 && known.pulls == 0 && {
+            let lack = Lack { since: *known.lacking_since.get_or_insert(cx.fx.now), by: pull_at };
+            let senders = senders(&missing, vote_set, cx).into_iter();
+            senders.filter(|it| cx.marks.awaits(*it, lack, &cx.peers, &mut cx.fx)).count() > 0
+        };
+        if !cx.fx.reached(pull_at) || is_awaited {
             return None;
         }
         let mut holders = vote_set.preparers(hash);
@@ -68,7 +75,7 @@ impl Blocks {
         let round_trip = source.and_then(|id| cx.peers.validator(id)).map(|link| link.round_trip);
         known.pulls += 1;
         // A node that has fallen behind pulls whole blocks, and a second copy would keep it behind.
-        let each = PULL_RETRY + 2 * cx.batch_store.last_block_cost;
+        let each = pull_retry(cx.batch_store.last_block_cost);
         let (usual, lanes) = (cx.batch_store.last_block_bytes, vote_set.committee.members.len());
         let bytes = missing.iter().map(|named| named.bytes as usize).sum::<usize>()
             + lacking.len() * usual / lanes;
@@ -97,24 +104,63 @@ impl Blocks {
         at: (Height, Round),
         cx: &mut Context,
     ) {
-        let last = self.incomplete.filter(|(round, ..)| *round == at.1);
-        if !cx.columns.has_relays() || last.is_some_and(|(.., ask_at)| ask_at == Duration::MAX) {
+        if !cx.columns.has_relays() {
             return;
         }
         let lacking = cx.drafts.lacking(leader, at, &cx.batch_store);
-        let unchanged = last.filter(|(_, count, _)| *count == lacking.len());
+        if lacking.is_empty() {
+            return;
+        }
         // A node near the leader gets the draft before far lanes' cuts can have been relayed.
-        let from = cx.fx.now.max(cx.pacemaker.due + cx.lead / 2);
-        let mut ask_at = unchanged.map_or(from + cx.relay_silence() / 2, |(.., ask_at)| ask_at);
-        if !lacking.is_empty() && cx.fx.reached(ask_at) {
-            ask_at = Duration::MAX;
-            cx.batch_store.await_drafted(&lacking);
-            for stand_in in Vec::from_iter(cx.sources.stand_ins()) {
+        let by = cx.fx.now.max(cx.pacemaker.due + cx.lead / 2) + cx.relay_silence() / 2;
+        self.incomplete.take_if(|it| it.round != at.1);
+        let Incomplete { lacking: count, lack, asked, .. } =
+            self.incomplete.get_or_insert(Incomplete {
+                round: at.1,
+                lacking: lacking.len(),
+                lack: Lack { since: cx.fx.now, by },
+                asked: BTreeSet::new(),
+            });
+        if std::mem::replace(count, lacking.len()) != lacking.len() {
+            lack.by = by;
+        }
+        for stand_in in Vec::from_iter(cx.sources.stand_ins()) {
+            let relay = cx.sources.relay_of(stand_in).expect("a stand-in stands in for a relay");
+            let column = cx.columns.column(stand_in);
+            if !asked.contains(&column)
+                && !cx.marks.awaits(relay, *lack, &cx.peers, &mut cx.fx)
+                && cx.fx.reached(lack.by)
+            {
+                asked.insert(column);
+                // A stand-in that is asked late still gets its chance before the block is pulled.
+                let waiting = self.known.values_mut().filter(|it| it.pulls == 0);
+                for pull_at in waiting.flat_map(|it| &mut it.pull_at) {
+                    *pull_at = (*pull_at).max(cx.fx.now + PULL_GRACE / 2);
+                }
+                cx.batch_store.await_drafted(&lacking);
                 cx.fx.send(to(stand_in), Consensus::Want(Want::Drafted(lacking.clone())));
             }
         }
-        self.incomplete = Some((at.1, lacking.len(), ask_at));
     }
+}
+
+/// The peers that should bring the `missing` batches. A draft does not say whose its batches are, so
+/// then they may be any relay's or lane's. A lane's cut is as good as its mark, until its next tick.
+fn senders(missing: &[BatchRef], vote_set: &VoteSet, cx: &Context) -> BTreeSet<ValidatorId> {
+    let is_timely = cx.fx.now < cx.pacemaker.due + cx.pacemaker.block / 2;
+    let may_lack = |lane: &ValidatorId| match cx.batch_store.has_cut(*lane, vote_set.height) {
+        true => !is_timely && cx.batch_store.is_loaded(*lane),
+        false => cx.batch_store.has_cut(*lane, vote_set.height.back(1)),
+    };
+    let (mut lanes, mut senders) =
+        (Vec::from_iter(missing.iter().map(|it| it.lane)), BTreeSet::new());
+    if lanes.is_empty() {
+        lanes.extend(cx.peers.validators().map(|(id, _)| id).filter(may_lack));
+        senders.extend(cx.sources.relays());
+    }
+    lanes.retain(|lane| !cx.health.is_distrusted(*lane));
+    senders.extend(lanes.into_iter().map(|lane| cx.sources.relay_of(lane).unwrap_or(lane)));
+    senders
 }
 
 impl KnownBlock {

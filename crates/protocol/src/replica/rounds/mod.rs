@@ -22,7 +22,7 @@ use super::vote_batcher::VoteBatcher;
 use crate::broadcast::{Phase, Step};
 use crate::gated::{Casting, Waiting};
 use crate::replica::tuning::{ROUNDS_AHEAD, lateness, relay_patience, stall_after};
-use crate::{Block, Consensus, Draft, Event, Record, Tip};
+use crate::{Block, Consensus, Draft, Event, Lack, Record, Tip};
 
 #[derive(Debug, Clone, Copy)]
 struct Offered {
@@ -300,7 +300,11 @@ impl Rounds {
             let patience = cx.relay_silence();
             let by =
                 (cx.pacemaker.due + cx.batch_store.last_block_cost / 4).max(cx.fx.now + patience);
-            cx.sources.expect(Phase::cut(self.vote_set.height), by, patience);
+            cx.sources.expect(
+                Phase::cut(self.vote_set.height),
+                Lack { since: cx.fx.now, by },
+                patience,
+            );
         }
     }
 
@@ -316,7 +320,11 @@ impl Rounds {
         }
         if was_few && !is_few(&self.vote_batcher) {
             let silence = cx.relay_silence();
-            cx.sources.expect(Phase::of(&statement), cx.fx.now + silence, silence);
+            cx.sources.expect(
+                Phase::of(&statement),
+                Lack { since: cx.fx.now, by: cx.fx.now + silence },
+                silence,
+            );
         }
     }
 
@@ -410,7 +418,7 @@ impl Rounds {
             let from = if ballot == Ballot::Skip { self.starts } else { Duration::ZERO };
             let (from, silence) = (cx.fx.now.max(from), cx.relay_silence());
             // If most relays have died, a third of the votes never comes to show it.
-            cx.sources.expect(phase, from + patience * 2 / 3, silence);
+            cx.sources.expect(phase, Lack { since: from, by: from + patience * 2 / 3 }, silence);
             cx.sources.await_certificate(phase, from + patience);
         }
         let mut block = self.proposed_block(ballot);

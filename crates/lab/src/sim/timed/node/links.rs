@@ -12,6 +12,7 @@ use keyturn_protocol::{Dialect, Input, Message, Outgoing, Peer, To, executor};
 use super::{Effect, Node};
 use crate::sim::describe::describe;
 use crate::sim::timed::cpu::Thread;
+use crate::sim::timed::stage::Stage;
 use crate::sim::timed::wire::{Frame, HEADER_BYTES, Payload, length};
 use crate::sim::{Kind, costs, queues};
 
@@ -49,6 +50,11 @@ impl Link {
     }
 }
 
+/// The thread that reads and writes a frame.
+pub fn thread_for(is_data: bool, stage: &Stage) -> Thread {
+    if is_data && stage.scenario.tuning.has_vote_links() { Thread::Data } else { Thread::Net }
+}
+
 impl Node<'_> {
     /// The links of a process that starts.
     pub(super) fn unlinked(&mut self) -> Vec<Link> {
@@ -84,13 +90,16 @@ impl Node<'_> {
             costs::charge(costs::signing(key.scheme) + costs::verifying(key.scheme, &[true]));
         }
         let bytes = HANDSHAKE_BYTES + 3 * keys.as_ref().map_or(0, length);
-        self.write(to, link, frame(keys), bytes, cost);
+        let handshakes = 1 + u32::from(self.stage.scenario.tuning.has_vote_links());
+        self.work(thread_for(true, self.stage), cost * handshakes, None);
+        self.write(to, link, frame(keys), bytes);
     }
 
-    fn write(&mut self, to: usize, link: u64, frame: Frame, bytes: usize, cost: Duration) {
-        self.work_outside(Thread::Net, costs::TUNNEL.of(bytes), None);
+    fn write(&mut self, to: usize, link: u64, frame: Frame, bytes: usize) {
+        let thread = thread_for(frame.is_data(), self.stage);
+        self.work_outside(thread, costs::TUNNEL.of(bytes), None);
         let write = Effect::Write(to, Payload::Peer(link, frame), bytes);
-        self.work(Thread::Net, cost + costs::WRITE.of(bytes), Some(write));
+        self.work(thread, costs::WRITE.of(bytes), Some(write));
     }
 
     /// Takes the peer for a validator once its proof has the keys of the newest committee.
@@ -141,12 +150,12 @@ impl Node<'_> {
                 Link::Dialling { since, .. } if now > *since + MAX_REDIAL => self.close_link(far),
                 &mut Link::Open(Open { number, heard_at, .. }) if now > heard_at + DEAD => {
                     self.close_link(far);
-                    self.write(far, number, Frame::Close, 0, Duration::ZERO);
+                    self.write(far, number, Frame::Close, 0);
                 }
                 Link::Open(link) if now > link.heard_at.max(link.pinged_at) + QUIET => {
                     link.pinged_at = now;
                     let number = link.number;
-                    self.write(far, number, Frame::Ping, 0, Duration::ZERO);
+                    self.write(far, number, Frame::Ping, 0);
                 }
                 Link::Open(link) if link.round_trip != round_trip => {
                     link.round_trip = round_trip;
@@ -174,10 +183,10 @@ impl Node<'_> {
                 self.prove(far, number, Frame::Accept, costs::HANDSHAKE);
             }
             (Frame::Close, _) if !is_current => {}
-            _ if !is_current => self.write(far, number, Frame::Close, 0, Duration::ZERO),
+            _ if !is_current => self.write(far, number, Frame::Close, 0),
             (Frame::Accept(proof), _) => self.open_link(far, number, proof),
             (Frame::Close, _) => self.close_link(far),
-            (Frame::Ping, _) => self.write(far, number, Frame::Pong, 0, Duration::ZERO),
+            (Frame::Ping, _) => self.write(far, number, Frame::Pong, 0),
             (Frame::Proof(proof), Link::Open(link)) => {
                 link.proof = proof;
                 self.identify(far);
@@ -205,7 +214,7 @@ impl Node<'_> {
             LinkNotice::Disconnect(peer, _) => {
                 for (far, number) in self.receivers(To::One(peer)) {
                     self.close_link(far);
-                    self.write(far, number, Frame::Close, 0, Duration::ZERO);
+                    self.write(far, number, Frame::Close, 0);
                 }
             }
             LinkNotice::Throttle(far) => {
@@ -262,7 +271,7 @@ impl Node<'_> {
         Input::Unsent(unsent.into_iter().filter_map(of_peer).collect())
     }
 
-    /// Writes `outbox` to the links. All that goes to one peer shares a write.
+    /// Writes `outbox` to the links. All that goes on one connection shares a write.
     pub(super) fn flush(&mut self, mut outbox: Vec<Outgoing>) {
         // Every clock is true here, and a few bytes twice a minute cost nothing.
         outbox.retain(|it| Kind::of(&it.message) != Kind::Clock);
@@ -284,15 +293,17 @@ impl Node<'_> {
                 writes.push((far, number, message.clone(), bytes));
             }
         }
-        writes.sort_by_key(|(far, ..)| places[*far]);
+        let stage = self.stage;
+        let thread = |message: &Message| thread_for(!message.goes_with_votes(), stage);
+        writes.sort_by_key(|(far, _, message, _)| (thread(message), places[*far]));
         let mut last = None;
         for (far, number, message, bytes) in writes {
-            let frame = Frame::Message(message);
-            if last.replace(far) == Some(far) {
+            let (thread, frame) = (thread(&message), Frame::Message(message));
+            if last.replace((thread, far)) == Some((thread, far)) {
                 let write = Effect::Write(far, Payload::Peer(number, frame), bytes);
-                self.work(Thread::Net, costs::WRITE.per_byte(bytes), Some(write));
+                self.work(thread, costs::WRITE.per_byte(bytes), Some(write));
             } else {
-                self.write(far, number, frame, bytes, Duration::ZERO);
+                self.write(far, number, frame, bytes);
             }
         }
     }

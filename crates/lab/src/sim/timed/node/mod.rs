@@ -52,6 +52,9 @@ pub struct Node<'a> {
     diary: Diary,
 }
 
+/// A frame with its sender, its link's number and its length.
+type Arrival = (usize, u64, Frame, usize);
+
 struct Process {
     started: Duration,
     exits_at: Duration,
@@ -69,8 +72,8 @@ struct Process {
     is_followed: bool,
     /// A call comes with its length.
     queues: Queues<(Call, usize)>,
-    /// With the sender, the link's number and the length.
-    frames: Vec<(usize, u64, Frame, usize)>,
+    /// What waits to be read by the net thread, and by the data thread.
+    frames: [Vec<Arrival>; 2],
     unindexed_bytes: usize,
     /// When the rate at which it serves sync allows the next answer.
     serves_at: Duration,
@@ -137,8 +140,10 @@ impl<'a> Node<'a> {
                 self.tell_replica(Input::Offer { bundle, again: false });
             }
             (Payload::Peer(link, frame), Some(process)) => {
-                process.frames.push((from, link, frame, bytes));
-                self.core.wake(Thread::Net);
+                let thread = links::thread_for(frame.is_data(), self.stage);
+                process.frames[usize::from(thread == Thread::Data)]
+                    .push((from, link, frame, bytes));
+                self.core.wake(thread);
             }
             (Payload::Call(call), Some(process)) => {
                 process.queues.submitted.push((call, bytes));
@@ -179,7 +184,7 @@ impl<'a> Node<'a> {
             next_tick: self.now,
             is_followed: false,
             queues: Queues::new(),
-            frames: Vec::new(),
+            frames: Default::default(),
             unindexed_bytes: 0,
             serves_at: self.now,
         }));

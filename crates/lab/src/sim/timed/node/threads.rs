@@ -11,21 +11,21 @@ use keyturn_protocol::{Done, Event, Input, Log, Record, Standing, Task};
 use keyturn_storage::Traffic;
 
 use super::diary::Block;
-use super::{Moment, Node};
+use super::{Arrival, Moment, Node};
 use crate::sim::costs;
 use crate::sim::disk::MemoryLog;
 use crate::sim::timed::conductor::Cue;
 use crate::sim::timed::cpu::Thread;
 use crate::sim::timed::operators;
-use crate::sim::timed::wire::{Frame, Payload, length};
+use crate::sim::timed::wire::{Payload, length};
 
 /// The default limit on the rate at which a node serves sync.
 const SYNC_MBIT_S: u32 = 200;
 
 /// What comes of a thread's work, once the core has done it.
 pub enum Effect {
-    /// The net thread has read these frames.
-    Hear(Vec<(usize, u64, Frame, usize)>),
+    /// This thread has read these frames.
+    Hear(Thread, Vec<Arrival>),
     /// The replica acts on its inputs.
     Think,
     Write(usize, Payload, usize),
@@ -100,7 +100,7 @@ impl Node<'_> {
         let now = self.now;
         match thread {
             Thread::Net if now >= self.live().exits_at => self.exit(),
-            Thread::Net => self.read_links(),
+            Thread::Net | Thread::Data => self.read_links(thread),
             Thread::Checks => {
                 let checks = take(&mut self.live().queues.checks);
                 self.trace(format_args!("checks begins on {}", checks.len()));
@@ -122,7 +122,14 @@ impl Node<'_> {
 
     pub(super) fn apply(&mut self, effect: Effect) {
         match effect {
-            Effect::Hear(frames) => self.run_replica(frames),
+            Effect::Hear(thread, frames) => {
+                frames.into_iter().for_each(|(far, link, frame, _)| self.hear(far, link, frame));
+                if thread == Thread::Net {
+                    self.run_replica();
+                } else if !self.live().queues.replica.is_empty() {
+                    self.core.wake(Thread::Net);
+                }
+            }
             Effect::Think => self.think(),
             Effect::Write(to, payload, bytes) => self.wire.send(self.now, to, payload, bytes),
             Effect::Post(all) => all.into_iter().for_each(|mail| self.post(mail)),
@@ -161,17 +168,16 @@ impl Node<'_> {
         }
     }
 
-    fn read_links(&mut self) {
-        let frames = take(&mut self.live().frames);
+    fn read_links(&mut self, thread: Thread) {
+        let frames = take(&mut self.live().frames[usize::from(thread == Thread::Data)]);
         let reads = frames.chunk_by(|a, b| a.0 == b.0).count() as u32;
         let bytes = frames.iter().map(|(.., bytes)| bytes).sum();
         let cost = |cost: costs::Cost| cost.0 * reads + cost.per_byte(bytes);
-        self.work_outside(Thread::Net, cost(costs::TUNNEL), None);
-        self.work(Thread::Net, cost(costs::READ), Some(Effect::Hear(frames)));
+        self.work_outside(thread, cost(costs::TUNNEL), None);
+        self.work(thread, cost(costs::READ), Some(Effect::Hear(thread, frames)));
     }
 
-    fn run_replica(&mut self, frames: Vec<(usize, u64, Frame, usize)>) {
-        frames.into_iter().for_each(|(far, link, frame, _)| self.hear(far, link, frame));
+    fn run_replica(&mut self) {
         let tick_at = self.live().next_tick;
         if self.now >= tick_at {
             self.tend_links();
