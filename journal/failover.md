@@ -160,3 +160,47 @@ The power cuts stay above a second because blocks come late after them (gaps of 
 
 On real processes nothing changed beyond the noise. Ten validators on loopback took 3,000 transfers/s on a busy machine, while three were frozen for 8 s and
 then restarted. In three runs each, the p99 of the ten seconds around the freeze was 591 to 635 ms before and 581 to 613 after, against about 580 in the calm.
+
+## Old payments first, and little sent in vain
+
+**Problem.** On 150 machines at 12,000 lattice payments a second, the chain carried the whole rate. Yet the clients sent 60% of the payments again, and the busiest node's client had a p99 of 24 s. After an overload on one machine, a client left two of four healthy nodes unused for 25 s.
+
+The model in `failover/tests/crowded.rs` has 40 nodes with windows like those of 0.4.1, and blocks that take 3,000 payments a second. When 30% of the lanes miss each block at 90% of that rate, the old client sent 62 to 66% again there too. About a third of those were copies, and the rest followed a "busy".
+
+| Cause | Now |
+|---|---|
+| A refused payment paused for up to 2 s, and new ones took the room meanwhile | It waits by its age, with no pause. Only an opening still pauses, since its "busy" may be about itself |
+| A busy node got half more with each block, and refused that | It is refilled by three quarters of the gap in each round trip. Beyond what it has held, the steps start at a 32nd |
+| A node was late if any one later request had been answered | The margin grows by as much as the median node's wait exceeds two blocks. Strikes add up only in calm times |
+| Every node that missed two blocks had its payments copied | Such copies have a budget: what is open, and then 2% of the receipts. Silence may take twice that, so that a wave is still left at once |
+| After an overload, new payments queued behind the backlog until it was gone | They pass it while they are under 80% of what is answered. The backlog gets a window that halves when nodes queue |
+
+| The model, seeds 3 to 6 | Before | After |
+|---|---|---|
+| 30% of lanes miss each block, and one node is hot: sent again | 62 to 66% | 8 to 9% |
+| Its median wait; p99; longest | 1.6; 3.3 to 3.5; 9 to 15 s | 0.8; 2.6 to 2.7; 4.1 to 4.7 s |
+| 40% miss each block: sent again | 62 to 64% | **10 to 12%** |
+| A lasting overload of 1.4 times: sent again | 49 to 51% | 7 to 9% |
+| The busiest node drops all it takes: p99; longest | 3.3 to 3.4; 9 to 15 s | 2.4 to **4.3**; 6 to 8 s |
+| After 30 s of twice the capacity, at 70%, giving up after 5 s: until waits are normal; the backlog is gone | 17; 7 s | 2 to 3; 6 s |
+| The same after a halt of 30 s | 11 to 12; 6 to 7 s | 1 to 2; 6 s |
+
+The steps were chosen on seeds 0 to 2. Strict order alone cannot give normal waits in 5 s: five seconds of payments are still queued, and drain at 30% of the capacity.
+
+Four real nodes of 0.4.1 shared one core, and answered 2,900 lattice payments a second. One run of each `load` offered 6,000 a second for 15 s, and then 1,700, with `--give-up 5`.
+The old one sent 54,800 again, and its waits were normal after 18 s. The new one sent 19,600 again, of which 8,100 were copies, and needed **7 s**.
+
+**What failed, in the order tried.** Each figure is of the first row above, on one seed.
+
+| Try | Result |
+|---|---|
+| The oldest first, and a busy node's limit grows by a 32nd and then doubles each block | 43 to 58% again, at a p99 of 10 s. The oldest payments were the probes, and so earned the longest pauses |
+| One small request at a time to a node that has said "busy" | **700 to 2,300%.** The whole backlog went to whichever node had not said so lately. A backlog now reaches every node in steps |
+| That mended, and no copies while the network is slow | 12 to 23%, of which 9 to 13 were still copies. Hence the budget |
+| The budget | 4 to 8%, but the p99 rose to as much as 6.8 s. Half of the nodes rested, and the others' windows were too small. A backlog now shortens every rest to a second |
+| Steps that shrink near what the node held at its "busy", also once it has taken more | A lasting overload stayed at 95% of the capacity for good |
+| Free copies after four blocks with no receipt | The dropping node's p99 fell to 2.4 to 2.8 s, but 11% went again. Not kept |
+| Letting the last two seconds' payments pass the backlog too | Waits were normal after 6 to 7 s, and not 2 to 3 |
+
+**Not built: naming a payment by its hash.** That saves bytes only where the next node has the payment already. A refused payment is nowhere, and a wave's copies are about 0.4% of the traffic (calculated: 30% of 0.7 s, once a minute).
+Python sends one request at a time, so it asks a node that has refused with an empty request, which 0.4.1 answers too. Its calls wait in a line by age, and a call that a silent node holds up keeps the line for only 250 ms.

@@ -10,6 +10,7 @@ from typing import Any, Generic, TypeVar
 
 from . import forks
 from .connections import Connections
+from .crowding import Crowd
 from .deadline import Deadline
 from .errors import Invalid, NodeError, Reused, Timeout, require
 from .node import Address, Node, field
@@ -95,6 +96,7 @@ class Nodes:
         self._addresses = list({a.url: a for a in map(Address.parse, urls)}.values())
         self._silent: set[int] = set()
         self._first = 0
+        self.crowd = Crowd()
         self._connections = connections
         self._given_patience_s, self._block_s = patience_s, block_s
         forks.register(self)
@@ -111,12 +113,17 @@ class Nodes:
         return self._given_patience_s or 2 + 4 * self._block_s()
 
     def ask(
-        self, question: Callable[[Node], T], deadline: Deadline, give_up_on: Collection[str] = ()
+        self,
+        question: Callable[[Node], T],
+        deadline: Deadline,
+        give_up_on: Collection[str] = (),
+        pause: Callable[[float], None] | None = None,
     ) -> T:
         """Asks one node after another, from the last that answered well, until `question` returns.
 
         After a round of all nodes it raises a refusal whose code is in `give_up_on`. It also
-        raises their common `refusal`, if they still give it a block later.
+        raises their common `refusal`, if they still give it a block later. `pause` may take the
+        place of the sleep between two rounds.
         """
         patience_s, turn_s, pause_s = self.patience_s, self.patience_s, RETRY_PAUSE_S
         failures: dict[int, NodeError] = {}
@@ -147,7 +154,7 @@ class Nodes:
                 if round_began >= refusal_stands_at:
                     raise refused.unproved()
                 refusal_stands_at = min(refusal_stands_at, time.monotonic() + self._block_s())
-            deadline.sleep(pause_s)
+            (pause or deadline.sleep)(pause_s)
             # Nodes that have been silent before are not waited for.
             heard = [
                 it for i, it in failures.items() if i not in self._silent or it.code in give_up_on

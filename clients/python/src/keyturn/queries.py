@@ -41,12 +41,14 @@ class Queries:
         question: Callable[[Reader], T],
         deadline: Deadline | None = None,
         give_up_on: Collection[str] = (),
+        pause: Callable[[float], None] | None = None,
     ) -> T:
         floor = self._floor()
         return self.nodes.ask(
             lambda node: question(self._reader(node, floor)),
             deadline or self.deadline(),
             give_up_on,
+            pause,
         )
 
     def ask_each(self, question: Callable[[Reader], T], deadline: Deadline) -> dict[int, T]:

@@ -4,6 +4,7 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import partial
 from math import inf
 
+from .crowding import Place
 from .deadline import Deadline
 from .encoding import encode
 from .errors import NodeError, require
@@ -62,7 +63,9 @@ class Sending:
         slow = ("timeout",) if len(sizes) > 1 and sum(sizes) > SMALL_REQUEST_BYTES else ()
 
         def send(request: _Request) -> None:
-            self._queries.ask(partial(self._send, request), deadline, (*give_up_on, *slow))
+            with self._queries.nodes.crowd.place(deadline) as place:
+                attempt = partial(self._send_if_open, place, request)
+                self._queries.ask(attempt, deadline, (*give_up_on, *slow), place.pause)
 
         try:
             for_each(requests, send, deadline)
@@ -74,6 +77,14 @@ class Sending:
 
     def _unanswered(self, request: _Request) -> _Request:
         return [it for it in request if any(m.reference not in self.results for m in it[0])]
+
+    def _send_if_open(self, place: Place, request: _Request, reader: Reader) -> None:
+        place.require_room(reader.node)
+        try:
+            self._send(request, reader)
+        except NodeError as error:
+            place.note_refusal(reader.node, error)
+            raise
 
     def _send(self, request: _Request, reader: Reader) -> None:
         unanswered = self._unanswered(request)

@@ -1,41 +1,61 @@
-//! Transfers that wait for a node, and the pace at which they are let go during and after a halt.
+//! Transfers that wait for a node, and the order and pace in which they are let go (journal/failover.md).
+//!
+//! The oldest goes first, so none starves. There is one exception. After a halt or an overload, new
+//! transfers would all be late until the whole backlog is gone. So they pass it, for as long as they
+//! leave it a good part of each block.
 //!
 //! Each node would take thousands at once. Together that is one block so large that its rounds time
-//! out, so the backlog goes through a window that follows how timely blocks are
-//! (journal/failover.md). Once blocks commit again, new transfers pass it by: they are few beside it,
-//! and would all be late behind it. They queue behind a backlog that lasts, or an overload would starve that.
+//! out, and a queue at the nodes that no new transfer can pass. So such a backlog goes through a window.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::{Size, TicketId};
 
 /// In units of one classical payment.
 const FIRST_WINDOW: f64 = 12_288.0;
-const LEAST_WINDOW: f64 = 4096.0;
+const LEAST_WINDOW: f64 = 1024.0;
 /// A signature of this many bytes costs nodes about as much as a classical payment.
 const BYTES_PER_UNIT: usize = 400;
-/// A gap between commits of at most this many block times is timely, and beyond the second is late.
-const TIMELY: f64 = 1.25;
-const LATE: f64 = 2.0;
-/// For how long, while blocks commit, new transfers may pass those that wait.
-const PASSING: Duration = Duration::from_secs(10);
-const GROWTH: f64 = 1.25;
-const CUT: f64 = 0.9;
+/// The blocks over which what is submitted is compared with what is answered.
+const METERED_BLOCKS: usize = 4;
+/// New transfers begin to pass if they are under the first share of what is answered, and cease to
+/// at the second.
+const PASSING_SHARES: (f64, f64) = (0.8, 0.9);
+/// For about so many blocks a transfer is under way, if it meets no queue.
+const SPARE_BLOCKS: f64 = 1.5;
+
+/// How a block came, and what that does to the window.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Pace {
+    Timely,
+    Middling,
+    Late,
+    /// It is timely, but transfers queue at the nodes.
+    Crowded,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Backlog {
-    /// With their weights, oldest first.
+    /// Both have their weights, oldest first.
     waiting: BTreeMap<TicketId, usize>,
-    /// The weight of all other open transfers.
-    under_way: usize,
-    /// The first transfer that is submitted after the last outage, and the part of `under_way` that
-    /// is from it on. That part is not held to the window.
-    fresh: Option<(TicketId, usize)>,
-    /// The most that may be under way, from the start of a halt or an outage until the backlog is gone.
+    under_way: BTreeMap<TicketId, usize>,
+    waiting_weight: usize,
+    /// The weight under way that counts against the window, which is all that does not pass.
+    paced_weight: usize,
+    /// From this transfer on, they pass the older ones.
+    passing_from: Option<TicketId>,
     window: Option<f64>,
-    /// For how long blocks have committed with some transfers waiting.
-    waited: Duration,
+    /// The last blocks since an outage, and then the time since the newest.
+    meter: VecDeque<Flow>,
+    /// What a block answers while nodes are full.
+    capacity: f64,
+}
+
+/// What happened between two commits.
+#[derive(Debug, Clone, Copy, Default)]
+struct Flow {
+    submitted: usize,
+    answered: usize,
 }
 
 fn weight(size: Size) -> usize {
@@ -47,58 +67,116 @@ impl Backlog {
         self.waiting.is_empty()
     }
 
-    /// Whether a new transfer must queue behind those that wait.
-    pub fn is_paced(&self) -> bool {
-        (self.window.is_some() && self.fresh.is_none())
-            || (self.waited > PASSING && !self.is_empty())
-    }
-
-    pub fn open(&mut self, id: TicketId, size: Size) {
-        self.count(id, |under_way| *under_way += weight(size));
-    }
-
-    pub fn close(&mut self, id: TicketId, size: Size) {
-        if self.waiting.remove(&id).is_none() {
-            self.count(id, |under_way| *under_way -= weight(size));
+    /// Whether a transfer must queue here, even if a node has room.
+    pub fn holds_back(&self, id: TicketId) -> bool {
+        match self.passing_from.filter(|&first| first <= id) {
+            Some(first) => self.waiting.range(first..id).next().is_some(),
+            None => self.window.is_some() || self.waiting.range(..id).next().is_some(),
         }
     }
 
-    pub fn park(&mut self, id: TicketId, size: Size) {
-        self.count(id, |under_way| *under_way -= weight(size));
-        self.waiting.insert(id, weight(size));
+    pub fn open(&mut self, id: TicketId, size: Size) {
+        self.meter.back_mut().into_iter().for_each(|now| now.submitted += weight(size));
+        self.set_under_way(id, weight(size));
     }
 
-    pub fn has_next(&self) -> bool {
-        let paced = self.under_way - self.fresh.map_or(0, |(_, fresh)| fresh);
-        !self.is_empty() && self.window.is_none_or(|window| (paced as f64) < window)
+    pub fn note_answer(&mut self, size: Size) {
+        self.meter.back_mut().into_iter().for_each(|now| now.answered += weight(size));
     }
 
-    pub fn take_next(&mut self) -> TicketId {
-        let (id, weight) = self.waiting.pop_first().expect("one waits");
-        self.count(id, |under_way| *under_way += weight);
-        id
+    /// Gives its weight.
+    pub fn close(&mut self, id: TicketId) -> usize {
+        if let Some(weight) = self.waiting.remove(&id) {
+            self.waiting_weight -= weight;
+            return weight;
+        }
+        let weight = self.under_way.remove(&id).expect("an open transfer waits or is under way");
+        self.paced_weight -= if self.passes(id) { 0 } else { weight };
+        weight
     }
 
-    fn count(&mut self, id: TicketId, change: impl Fn(&mut usize)) {
-        change(&mut self.under_way);
-        self.fresh.iter_mut().filter(|(first, _)| *first <= id).for_each(|(_, it)| change(it));
+    pub fn park(&mut self, id: TicketId) {
+        let weight = self.close(id);
+        self.waiting.insert(id, weight);
+        self.waiting_weight += weight;
+    }
+
+    /// The transfer that is next to go, if any may.
+    pub fn next(&self) -> Option<TicketId> {
+        let passing = self.passing_from.and_then(|first| self.waiting.range(first..).next());
+        let is_open = self.window.is_none_or(|window| (self.paced_weight as f64) < window);
+        passing.or(self.waiting.first_key_value().filter(|_| is_open)).map(|(&id, _)| id)
+    }
+
+    pub fn release(&mut self, id: TicketId) {
+        let weight = self.close(id);
+        self.set_under_way(id, weight);
+    }
+
+    fn set_under_way(&mut self, id: TicketId, weight: usize) {
+        self.under_way.insert(id, weight);
+        self.paced_weight += if self.passes(id) { 0 } else { weight };
+    }
+
+    fn passes(&self, id: TicketId) -> bool {
+        self.passing_from.is_some_and(|first| first <= id)
+    }
+
+    fn let_pass(&mut self, from: Option<TicketId>) {
+        if std::mem::replace(&mut self.passing_from, from) != from {
+            let paced = self.under_way.range(..from.unwrap_or(TicketId(u64::MAX)));
+            self.paced_weight = paced.map(|(_, weight)| weight).sum();
+        }
     }
 
     pub fn note_outage(&mut self) {
         self.window.get_or_insert(FIRST_WINDOW);
-        (self.fresh, self.waited) = (None, Duration::ZERO);
+        self.let_pass(None);
+        self.meter.clear();
     }
 
     /// No transfer so far has an id as high as `next`.
-    pub fn note_commit(&mut self, gap: Duration, block_time: Duration, next: TicketId) {
-        self.fresh.get_or_insert((next, 0));
-        self.waited = if self.is_empty() { Duration::ZERO } else { self.waited + block_time };
-        let change = match gap.div_duration_f64(block_time) {
-            ..=TIMELY => GROWTH,
-            ..=LATE => 1.0,
-            _ => CUT,
+    pub fn note_commit(&mut self, pace: Pace, next: TicketId) {
+        let ends_outage = self.meter.is_empty() && self.window.is_some();
+        let change = match pace {
+            Pace::Timely => 1.25,
+            Pace::Middling => 1.0,
+            Pace::Late => 0.9,
+            Pace::Crowded => 0.5,
         };
-        let window = self.window.filter(|_| !self.is_empty());
-        self.window = window.map(|window| (window * change).max(LEAST_WINDOW));
+        self.window = self.window.map(|window| (window * change).max(LEAST_WINDOW));
+        if self.is_empty() {
+            self.end_pacing();
+        } else if ends_outage {
+            self.let_pass(Some(next));
+        } else if self.meter.len() == METERED_BLOCKS {
+            self.choose_order(next);
+        }
+        self.meter.push_back(Flow::default());
+        self.meter.drain(..self.meter.len().saturating_sub(METERED_BLOCKS));
+    }
+
+    fn end_pacing(&mut self) {
+        self.window = None;
+        self.let_pass(None);
+    }
+
+    fn choose_order(&mut self, next: TicketId) {
+        let a_block = |of: fn(&Flow) -> usize| {
+            self.meter.iter().map(of).sum::<usize>() as f64 / METERED_BLOCKS as f64
+        };
+        let (submitted, answered) = (a_block(|it| it.submitted), a_block(|it| it.answered));
+        // While only the window holds transfers back, a block could have taken more.
+        let is_window_full = self.next().is_none();
+        self.capacity = if is_window_full { answered.max(self.capacity) } else { answered };
+        let is_long = self.waiting_weight as f64 > answered;
+        if submitted >= PASSING_SHARES.1 * self.capacity {
+            return self.end_pacing();
+        } else if submitted < PASSING_SHARES.0 * answered && is_long {
+            self.let_pass(self.passing_from.or(Some(next)));
+        }
+        // Waits may be long at any load, and must not shrink the window below what blocks have room for.
+        let spare = (self.capacity - submitted) * SPARE_BLOCKS;
+        self.window = self.passing_from.map(|_| spare.max(self.window.unwrap_or(LEAST_WINDOW)));
     }
 }

@@ -5,15 +5,10 @@ use std::time::Duration;
 use keyturn_api::ErrorCode;
 use keyturn_chain::Height;
 
+use super::backlog::Pace;
 use super::ticket::Setback;
-use super::{Failover, Failure, Output, Reach, RequestId, TicketId};
+use super::{Entry, Failover, Failure, Output, Reach, RequestId, TicketId};
 
-/// How long a node that said "busy" gets nothing new, and the most of a block's time that this may
-/// take. A node holds under one full block, so a longer pause leaves blocks empty.
-const BUSY_PAUSE: Duration = Duration::from_millis(200);
-const BUSY_PAUSE_BLOCKS: f64 = 0.4;
-/// The smallest window that a node has.
-const LEAST_ROOM: usize = 32;
 /// A node may lie or lag, so its word that a transfer is invalid is not enough alone.
 const REFUSALS: u32 = 3;
 /// The most nodes that are asked then. A backlog that has expired must not go to all of 150.
@@ -21,13 +16,19 @@ const MAX_ASKED: usize = 16;
 /// A gap between commits of this many block times, and this long, is a halt.
 const HALT_BLOCKS: u32 = 4;
 const HALT: Duration = Duration::from_secs(2);
+/// The share of its payments that a client copies on suspicion, in the long run.
+const COPIED_SHARE: f64 = 0.02;
+/// A gap of at most this many block times is timely, and one beyond the second is late.
+const TIMELY_BLOCKS: f64 = 1.25;
+const LATE_BLOCKS: f64 = 2.0;
 
 impl<T: Clone> Failover<T> {
     /// The node has taken the request: its answer has begun.
     pub fn admitted(&mut self, now: Duration, id: RequestId) {
         let Some(request) = self.requests.get_mut(&id) else { return };
-        request.is_taken = true;
-        let health = &mut self.nodes[request.node].health;
+        let Entry { health, held, room, .. } = &mut self.nodes[request.node];
+        *held += if std::mem::replace(&mut request.is_taken, true) { 0 } else { request.owned };
+        room.note_held(*held);
         health.delay.note(now - request.sent);
         health.heard = now;
     }
@@ -42,15 +43,18 @@ impl<T: Clone> Failover<T> {
     ) {
         self.committed(now, height);
         let open = answered.iter().filter_map(|ticket| self.tickets.get(ticket));
-        let payments: usize = open.map(|ticket| ticket.size.payments).sum();
+        for size in open.map(|ticket| ticket.size) {
+            self.backlog.note_answer(size);
+            self.recent_copies =
+                (self.recent_copies - COPIED_SHARE * size.payments as f64).max(0.0);
+        }
         answered.iter().for_each(|&ticket| self.close(ticket));
         let Some(request) = self.requests.get(&id) else { return };
         let entry = &mut self.nodes[request.node];
         entry.health.note_receipts(now, request.sent, height);
-        // A node's own window grows by at most half with each block.
-        entry.room = entry.room.saturating_add(payments.div_ceil(2));
         // A transfer that was committed already is answered at once, which says nothing of blocks.
         if request.tries == 0 && height > request.height {
+            entry.last_wait = entry.last_wait.max(Some((height, now - request.sent)));
             self.frontier.note_receipts(now, request.sent, height);
         }
     }
@@ -82,7 +86,13 @@ impl<T: Clone> Failover<T> {
             return;
         }
         let next = TicketId(self.fresh_id());
-        self.backlog.note_commit(self.frontier.since_commit(now), self.block_time, next);
+        let pace = match self.frontier.since_commit(now).div_duration_f64(self.block_time) {
+            ..=TIMELY_BLOCKS if self.shared_delay.is_zero() => Pace::Timely,
+            ..=TIMELY_BLOCKS => Pace::Crowded,
+            ..=LATE_BLOCKS => Pace::Middling,
+            _ => Pace::Late,
+        };
+        self.backlog.note_commit(pace, next);
         if self.is_halted(now) {
             self.next_check = now;
             for health in self.nodes.iter_mut().map(|entry| &mut entry.health) {
@@ -114,8 +124,6 @@ impl<T: Clone> Failover<T> {
         let (node, sent) = (request.node, request.sent);
         let setback = match failure {
             Failure::Code(ErrorCode::Busy) => {
-                let pause = BUSY_PAUSE.min(self.block_time.mul_f64(BUSY_PAUSE_BLOCKS));
-                self.nodes[node].busy_until = now + pause;
                 for ticket in tickets {
                     if let Some(ticket) = self.tickets.get_mut(ticket) {
                         ticket.carriers.retain(|&carrier| carrier != id);
@@ -142,9 +150,9 @@ impl<T: Clone> Failover<T> {
             }
         };
         tickets.iter().for_each(|&ticket| self.hand_on(now, id, ticket, setback, Duration::ZERO));
-        if setback == Setback::Busy {
+        if setback == Setback::Busy && !tickets.is_empty() {
             let entry = &mut self.nodes[node];
-            entry.room = entry.owned.max(LEAST_ROOM);
+            entry.room.note_busy(now, self.block_time, entry.held);
         }
     }
 

@@ -9,7 +9,7 @@ use keyturn_chain::Height;
 /// Longer than any margin that is asked for.
 const MEMORY: Duration = Duration::from_secs(10);
 /// A transfer that just misses a block is in the one after it.
-const USUAL_BLOCKS: u64 = 2;
+pub(super) const USUAL_BLOCKS: u64 = 2;
 
 #[derive(Debug, Default)]
 pub(super) struct Frontier {

@@ -99,6 +99,10 @@ impl Health {
         tip < self.delivered + WORKING_BLOCKS
     }
 
+    pub(super) fn is_proven(&self, tip: Height) -> bool {
+        self.is_trusted() && self.works(tip)
+    }
+
     /// Whether it has let too much time pass since it was `asked`. An answer to something else shows
     /// only that it was alive for what had left one round trip before.
     pub(super) fn is_silent(&self, asked: Duration, now: Duration) -> bool {
@@ -111,8 +115,9 @@ impl Health {
         self.struck.is_some_and(|struck| sent <= struck)
     }
 
-    pub(super) fn strike(&mut self, now: Duration) {
-        self.strikes = (self.strikes + 1).min(MAX_STRIKES);
+    /// Strikes add up only while the network `is_calm`, so an overload leaves none behind.
+    pub(super) fn strike(&mut self, now: Duration, is_calm: bool) {
+        self.strikes = (self.strikes + u32::from(is_calm)).clamp(1, MAX_STRIKES);
         self.shunned = Some(now + FIRST_REST * 4_u32.pow(self.strikes - 1));
         (self.struck, self.timely_blocks) = (Some(now), 0);
     }
@@ -133,6 +138,11 @@ impl Health {
     /// Ends its rest and its trial.
     pub(super) fn recall(&mut self) {
         self.shunned = None;
+    }
+
+    /// To that of a first strike.
+    pub(super) fn shorten_rest(&mut self) {
+        self.shunned = self.shunned.min(self.struck.map(|struck| struck + FIRST_REST));
     }
 
     /// Forgets its strikes too.

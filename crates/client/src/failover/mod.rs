@@ -10,6 +10,7 @@ mod backlog;
 mod events;
 mod frontier;
 mod health;
+mod room;
 mod sending;
 #[cfg(test)]
 mod tests;
@@ -27,6 +28,7 @@ use rand::rngs::StdRng;
 use self::backlog::Backlog;
 use self::frontier::Frontier;
 pub use self::health::{Delay, Health, Reach};
+use self::room::Room;
 use self::ticket::Ticket;
 
 /// Names a submitted transfer.
@@ -91,6 +93,10 @@ pub struct Failover<T> {
     next_send: Duration,
     /// No near node takes longer to answer.
     near: Duration,
+    /// By how much the usual node's wait now exceeds an ordinary one. No node is to blame for that.
+    shared_delay: Duration,
+    /// The payments that went to a second node on suspicion, less a share of each later receipt.
+    recent_copies: f64,
     insures: bool,
     resent: u64,
     copied: u64,
@@ -104,13 +110,14 @@ struct Entry {
     /// Transfers for its next request.
     queue: Vec<TicketId>,
     next_send: Duration,
-    busy_until: Duration,
-    /// The payments in its queue, and those that its requests see to.
+    /// The payments in that queue, and those that its requests see to.
     queued: usize,
     owned: usize,
-    /// The most payments that it has room for: what it held when it last said "busy", and more with
-    /// each receipt since. Without that, a backlog is refused many times over.
-    room: usize,
+    /// Those of `owned` whose requests it has taken.
+    held: usize,
+    room: Room,
+    /// The newest block with receipts of first tries from it, and the longest wait of those.
+    last_wait: Option<(Height, Duration)>,
     /// Its requests that see to some transfer.
     owning: BTreeSet<RequestId>,
     /// Its requests whose transfers have all been handed on or answered.
@@ -135,9 +142,9 @@ struct Request {
     tickets: Vec<TicketId>,
     /// Whether the node's answer has begun.
     is_taken: bool,
-    /// How many of its transfers it sees to.
+    /// How many payments it sees to.
     owned: usize,
-    /// The most earlier tries of any of them.
+    /// The most earlier tries of any of them, apart from those that were answered with "busy".
     tries: u32,
 }
 
@@ -150,10 +157,11 @@ impl<T: Clone> Failover<T> {
             health: Health::new(),
             queue: Vec::new(),
             next_send: Duration::ZERO,
-            busy_until: Duration::ZERO,
             queued: 0,
             owned: 0,
-            room: usize::MAX,
+            held: 0,
+            room: Room::default(),
+            last_wait: None,
             owning: BTreeSet::new(),
             spare: Vec::new(),
             probe: Probe::default(),
@@ -171,6 +179,8 @@ impl<T: Clone> Failover<T> {
             next_check: Duration::ZERO,
             next_send: Duration::MAX,
             near: Duration::MAX,
+            shared_delay: Duration::ZERO,
+            recent_copies: 0.0,
             insures: false,
             resent: 0,
             copied: 0,
@@ -204,18 +214,24 @@ impl<T: Clone> Failover<T> {
         self.backlog.open(id, size);
         let entry = entry.or_else(|| self.choose_near(now));
         match entry.filter(|&node| self.nodes.get(node).is_some_and(|it| it.takes_more(now))) {
-            _ if self.backlog.is_paced() => self.park(now, id),
+            _ if self.backlog.holds_back(id) => self.park(now, id),
             Some(node) => self.enqueue(id, node),
             None => self.route(now, id, None),
         }
         id
     }
 
+    /// Says that nodes may answer this transfer with "busy" though they have room, as they do an opening
+    /// once those are used up. It then pauses between tries, so that it holds up no other.
+    pub fn note_rationed(&mut self, ticket: TicketId) {
+        self.tickets.entry(ticket).and_modify(|it| it.is_rationed = true);
+    }
+
     /// Ends a transfer that has its answer, or that nobody waits for any more.
     pub fn close(&mut self, ticket: TicketId) {
         self.disown(ticket);
-        if let Some(closed) = self.tickets.remove(&ticket) {
-            self.backlog.close(ticket, closed.size);
+        if self.tickets.remove(&ticket).is_some() {
+            self.backlog.close(ticket);
         }
     }
 
@@ -256,6 +272,15 @@ impl<T: Clone> Failover<T> {
         is_busy
     }
 
+    /// Closes the transfer if no node can have it, as in a halt too, and says whether it did.
+    pub fn withdraw_if_untaken(&mut self, ticket: TicketId) -> bool {
+        let is_untaken = self.tickets.get(&ticket).is_some_and(|it| it.carriers.is_empty());
+        if is_untaken {
+            self.close(ticket);
+        }
+        is_untaken
+    }
+
     /// Payments that were sent again, counted each time.
     pub fn resent(&self) -> u64 {
         self.resent
@@ -276,9 +301,10 @@ impl<T: Clone> Failover<T> {
         let Some(ticket) = self.tickets.get_mut(&ticket) else { return };
         let Some(id) = ticket.owner.take() else { return };
         let request = self.requests.get_mut(&id).expect("a request ends after it is disowned");
-        request.owned -= 1;
+        request.owned -= ticket.size.payments;
         let entry = &mut self.nodes[request.node];
         entry.owned -= ticket.size.payments;
+        entry.held -= if request.is_taken { ticket.size.payments } else { 0 };
         if request.owned == 0 {
             entry.owning.remove(&id);
             entry.spare.push(id);

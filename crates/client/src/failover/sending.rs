@@ -9,7 +9,7 @@ use rand::RngExt;
 
 use super::ticket::Setback;
 use super::watching::CHECK_PERIOD;
-use super::{Entry, Failover, Health, Output, Reach, Request, RequestId, TicketId};
+use super::{Entry, Failover, Output, Reach, Request, RequestId, TicketId};
 
 /// How many usable nodes are drawn for one choice. More would crowd the nearest ones.
 const CANDIDATES: usize = 3;
@@ -39,7 +39,11 @@ impl Entry {
     }
 
     fn is_full(&self, now: Duration) -> bool {
-        now < self.busy_until || self.queued + self.owned >= self.room
+        self.room.is_full(now, self.held, self.coming())
+    }
+
+    fn coming(&self) -> usize {
+        self.queued + self.owned - self.held
     }
 
     /// Nodes fail in waves, so one that has just been heard from is a better guess than one that
@@ -64,11 +68,21 @@ impl<T: Clone> Failover<T> {
         // With little traffic, most nodes have not shown that they work, and a resend could meet the
         // same fault again.
         let proven = avoid.and_then(|_| self.choose(now, avoid, self.frontier.newest_receipt()));
+        if avoid.is_some() && proven.is_none() && self.has_proven(avoid) {
+            return self.park(now, id);
+        }
         let any = || self.choose(now, avoid, Height::GENESIS);
         match proven.or_else(any).or(avoid.filter(|&node| self.nodes[node].takes_more(now))) {
             Some(node) => self.enqueue(id, node),
             None => self.park(now, id),
         }
+    }
+
+    /// Whether a node other than `avoid` is in use and brings receipts, though it may be full.
+    fn has_proven(&self, avoid: Option<usize>) -> bool {
+        let newest = self.frontier.newest_receipt();
+        let mut others = self.health().enumerate().filter(|&(node, _)| Some(node) != avoid);
+        others.any(|(_, health)| health.is_proven(newest))
     }
 
     pub(super) fn park(&mut self, now: Duration, id: TicketId) {
@@ -78,7 +92,7 @@ impl<T: Clone> Failover<T> {
             self.backlog.note_outage();
         }
         ticket.heard_busy |= up.any(|entry| entry.is_full(now));
-        self.backlog.park(id, ticket.size);
+        self.backlog.park(id);
         self.next_check = self.next_check.min(now + CHECK_PERIOD);
     }
 
@@ -94,6 +108,7 @@ impl<T: Clone> Failover<T> {
         let Some(ticket) = self.tickets.get_mut(&id) else { return };
         let pause = ticket.note_setback(setback).mul_f64(self.random.random_range(0.5..1.0));
         match pause.max(least_pause) {
+            Duration::ZERO if setback == Setback::Busy => self.park(now, id),
             Duration::ZERO => self.route(now, id, avoid),
             pause => {
                 self.pausing.insert((now + pause, id), avoid);
@@ -107,11 +122,18 @@ impl<T: Clone> Failover<T> {
             let ((_, id), avoid) = first.remove_entry();
             if self.backlog.is_empty() { self.route(now, id, avoid) } else { self.park(now, id) }
         }
-        while self.backlog.has_next() {
-            let Some(node) = self.choose(now, None, Height::GENESIS) else {
+        while let Some(id) = self.backlog.next() {
+            // A node that drops transfers is the one that always has room, and must not get one twice.
+            let newest = self.frontier.newest_receipt();
+            let needs_proven = self.tickets[&id].tries > 0 && self.has_proven(None);
+            let will_do = |it: &Entry| {
+                it.room.takes_backlog(it.held, it.coming())
+                    && (!needs_proven || it.health.is_proven(newest))
+            };
+            let Some(node) = self.choose_among(now, None, will_do) else {
                 return self.recall_working();
             };
-            let id = self.backlog.take_next();
+            self.backlog.release(id);
             self.enqueue(id, node);
         }
     }
@@ -123,25 +145,25 @@ impl<T: Clone> Failover<T> {
 
     pub(super) fn choose_near(&mut self, now: Duration) -> Option<usize> {
         let near = self.near;
-        self.choose_among(now, None, |health| health.delay.usual() <= near)
+        self.choose_among(now, None, |it| it.health.delay.usual() <= near)
     }
 
     /// The cheapest of a few random nodes that brought receipts around `height`, other than `avoid`.
     fn choose(&mut self, now: Duration, avoid: Option<usize>, height: Height) -> Option<usize> {
-        self.choose_among(now, avoid, |health| health.works(height))
+        self.choose_among(now, avoid, |it| it.health.works(height))
     }
 
     fn choose_among(
         &mut self,
         now: Duration,
         avoid: Option<usize>,
-        will_do: impl Fn(&Health) -> bool,
+        will_do: impl Fn(&Entry) -> bool,
     ) -> Option<usize> {
         let (nodes, random, count) = (&self.nodes, &mut self.random, self.nodes.len());
         let start = random.random_range(0..count);
         let draws = std::iter::repeat_with(|| random.random_range(0..count)).take(3 * CANDIDATES);
         let others = draws.chain((start..count).chain(0..start)).filter(|&i| Some(i) != avoid);
-        let is_usable = |&i: &usize| nodes[i].takes_more(now) && will_do(&nodes[i].health);
+        let is_usable = |&i: &usize| nodes[i].takes_more(now) && will_do(&nodes[i]);
         others.filter(is_usable).take(CANDIDATES).min_by_key(|&i| nodes[i].cost(now))
     }
 
@@ -154,7 +176,7 @@ impl<T: Clone> Failover<T> {
     fn send_queue(&mut self, now: Duration, node: usize, least_pause: Duration) {
         let entry = &mut self.nodes[node];
         let is_usable = entry.health.is_trusted() || entry.health.is_on_trial(now);
-        let is_usable = is_usable && entry.busy_until <= now;
+        let is_usable = is_usable && !entry.room.pauses(now);
         if entry.queue.is_empty() || (is_usable && now < entry.next_send) {
             return;
         }
@@ -199,7 +221,7 @@ impl<T: Clone> Failover<T> {
             node,
             tickets: ids.iter().map(own).collect(),
         });
-        let (tickets, owned) = (ids.to_vec(), ids.len());
+        let (tickets, owned) = (ids.to_vec(), payments);
         self.requests.insert(
             id,
             Request { node, sent: now, height, tickets, is_taken: false, owned, tries },

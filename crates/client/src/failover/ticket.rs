@@ -9,7 +9,7 @@ use super::{RequestId, Size};
 const QUICK_TRIES: u32 = 3;
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_millis(200);
-/// Longer, so that a backlog does not keep an overloaded network down.
+/// For a rationed transfer. Any other waits for its turn by its age, and needs no pause.
 const MAX_BUSY_BACKOFF: Duration = Duration::from_secs(2);
 
 /// Why a transfer is sent again.
@@ -29,7 +29,9 @@ pub(super) struct Ticket<T> {
     pub size: Size,
     /// The request that sees to it. Earlier ones may still bring its receipt.
     pub owner: Option<RequestId>,
+    /// Those that failed with "busy" are counted apart, since they cannot have got it into a block.
     pub tries: u32,
+    busy_tries: u32,
     /// How often a node has said that the ledger drops it.
     pub refusals: u32,
     /// The first node that said so, until a second has.
@@ -42,6 +44,7 @@ pub(super) struct Ticket<T> {
     pub heard_busy: bool,
     /// Whether it has gone to two nodes at once.
     pub is_insured: bool,
+    pub is_rationed: bool,
 }
 
 impl<T> Ticket<T> {
@@ -51,12 +54,14 @@ impl<T> Ticket<T> {
             size,
             owner: None,
             tries: 0,
+            busy_tries: 0,
             refusals: 0,
             lone_refuser: None,
             asked: Vec::new(),
             carriers: Vec::new(),
             heard_busy: false,
             is_insured: false,
+            is_rationed: false,
         }
     }
 
@@ -67,12 +72,13 @@ impl<T> Ticket<T> {
     /// Counts a failed try, and returns the longest pause before the next.
     pub fn note_setback(&mut self, setback: Setback) -> Duration {
         self.heard_busy |= setback == Setback::Busy;
-        self.tries = self.tries.saturating_add(1);
-        let (quick, most) = match setback {
-            Setback::Busy => (1, MAX_BUSY_BACKOFF),
-            Setback::Silence | Setback::Failure => (QUICK_TRIES, MAX_BACKOFF),
+        let (tries, most) = match setback {
+            Setback::Busy if !self.is_rationed => return Duration::ZERO,
+            Setback::Busy => (&mut self.busy_tries, MAX_BUSY_BACKOFF),
+            Setback::Silence | Setback::Failure => (&mut self.tries, MAX_BACKOFF),
         };
-        let doublings = self.tries.checked_sub(quick + 1);
+        *tries = tries.saturating_add(1);
+        let doublings = tries.checked_sub(QUICK_TRIES + 1);
         doublings.map_or(Duration::ZERO, |count| (FIRST_BACKOFF * (1 << count.min(8))).min(most))
     }
 }

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use keyturn_api::limits::COMMIT_TIMEOUT;
 
+use super::frontier::USUAL_BLOCKS;
 use super::health::SLACK;
 use super::ticket::Setback;
-use super::{Failover, Failure, Health, Output, Reach, Request};
+use super::{Entry, Failover, Failure, Health, Output, Reach, Request};
 
 /// How often deadlines are checked while a request is open, and otherwise.
 pub(super) const CHECK_PERIOD: Duration = Duration::from_millis(10);
@@ -16,6 +17,8 @@ const LEAST_LIFE: Duration = Duration::from_secs(3);
 /// A request is lost once this many blocks have committed without it, or its node should have given
 /// up. Each earlier try doubles that, up to three times.
 const MAX_BLOCKS: u64 = 8;
+/// The waits of nodes that have sent receipts within so many blocks show what is usual.
+const LATELY_BLOCKS: u64 = 4;
 /// With no more than this many open, a client copies them even if no other node is known to do better.
 const FEW_TRANSFERS: usize = 256;
 const PROBE_PAUSE: Duration = Duration::from_millis(250);
@@ -66,6 +69,10 @@ impl<T: Clone> Failover<T> {
             self.backlog.note_outage();
         }
         self.measure_nearness();
+        if self.backlog.is_empty() {
+            self.nodes.iter_mut().for_each(|entry| entry.room.forget_old(now));
+        }
+        self.measure_shared_delay(now);
         let rest_of_absent = self.rest_of_absent();
         for node in 0..self.nodes.len() {
             self.check_requests(now, node);
@@ -82,6 +89,22 @@ impl<T: Clone> Failover<T> {
         }
     }
 
+    /// Takes the median of the nodes that have lately sent receipts, so that no single one decides.
+    fn measure_shared_delay(&mut self, now: Duration) {
+        let wait = |entry: &Entry| {
+            let (height, last) = entry.last_wait?;
+            let oldest = entry.owning.first().map(|id| now - self.requests[id].sent);
+            (self.frontier.height() < height + LATELY_BLOCKS)
+                .then(|| last.max(oldest.unwrap_or(last)))
+        };
+        let mut waits = Vec::from_iter(self.nodes.iter().filter_map(wait));
+        let usual = match waits.len() {
+            count if count < self.nodes.len().min(2) => Duration::ZERO,
+            count => *waits.select_nth_unstable((count - 1) / 2).1,
+        };
+        self.shared_delay = usual.saturating_sub(self.block_time * USUAL_BLOCKS as u32);
+    }
+
     /// How long the probe of a node that is not up is put off.
     fn rest_of_absent(&self) -> Duration {
         let absent = self.health().filter(|it| it.reach != Reach::Up).count();
@@ -90,35 +113,40 @@ impl<T: Clone> Failover<T> {
     }
 
     pub(super) fn strike(&mut self, now: Duration, node: usize) {
-        self.nodes[node].health.strike(now);
+        let is_calm = self.shared_delay.is_zero() && self.backlog.is_empty();
+        self.nodes[node].health.strike(now, is_calm);
         self.nodes[node].probe.due = now;
         self.keep_half_in_use();
     }
 
-    /// When more than half of the nodes are late, the cause is not theirs. Those whose strikes are
-    /// oldest are used again.
+    /// When more than half of the nodes are late, the cause is not theirs. Those whose receipts are
+    /// newest are used again.
     pub(super) fn keep_half_in_use(&mut self) {
         let all = self.nodes.iter_mut().map(|entry| &mut entry.health);
         let up: Vec<_> = all.filter(|health| health.reach == Reach::Up).collect();
         let most = up.len() / 2;
         let mut shunned: Vec<_> = up.into_iter().filter(|health| !health.is_trusted()).collect();
-        shunned.sort_by_key(|health| std::cmp::Reverse(health.struck));
+        shunned.sort_by_key(|health| (health.delivered, std::cmp::Reverse(health.struck)));
         shunned.into_iter().skip(most).for_each(|health| health.recall());
     }
 
-    /// A slow node is better than none, and the others' windows do not grow to make up for it.
+    /// A slow node is better than none, and the others' windows do not grow to make up for it. One that
+    /// has rested cannot have sent receipts, so it is tried soon.
     pub(super) fn recall_working(&mut self) {
         let (all, tip) = (self.nodes.iter_mut().map(|it| &mut it.health), self.frontier.height());
-        all.filter(|health| health.reach == Reach::Up && health.works(tip))
-            .for_each(Health::recall);
+        for health in all.filter(|health| health.reach == Reach::Up) {
+            if health.works(tip) { health.recall() } else { health.shorten_rest() }
+        }
     }
 
     fn check_requests(&mut self, now: Duration, node: usize) {
         let health = &self.nodes[node].health;
         let mut requests = self.nodes[node].owning.iter().map(|id| &self.requests[id]);
         let untaken = requests.clone().rev().take_while(|request| !request.is_taken).last();
-        let silent = untaken.filter(|request| health.is_silent(request.sent, now));
-        let margin = health.delay.usual() + SLACK;
+        let silent = untaken.filter(|request| {
+            health.is_silent(request.sent, now.saturating_sub(self.shared_delay / 2))
+        });
+        let margin = health.delay.usual() + SLACK + self.shared_delay;
         let late = requests.next().filter(|request| {
             self.frontier.has_passed(request.sent, margin, now) || self.is_lost(now, request)
         });
@@ -130,22 +158,32 @@ impl<T: Clone> Failover<T> {
             if !self.needs_copy(now, &self.requests[&id], is_silent) {
                 return;
             }
+            let before = self.copied;
             for ticket in self.requests[&id].tickets.clone() {
                 self.hand_on(now, id, ticket, Setback::Silence, Duration::ZERO);
             }
+            self.recent_copies += (self.copied - before) as f64;
         }
     }
 
     /// Whether the request's transfers now go elsewhere too. A late node that still brings receipts
-    /// keeps them: a copy would be no sooner, and would feed an overload.
+    /// keeps them: a copy would be no sooner, and would feed an overload. Under load, many nodes miss a
+    /// block or two, so copies on that suspicion have a budget. Silence, as of a wave, may overdraw it.
     fn needs_copy(&self, now: Duration, request: &Request, is_silent: bool) -> bool {
         let (health, tip) = (&self.nodes[request.node].health, self.frontier.height());
         let is_better = |(node, other): (_, &Health)| {
             let is_promising = other.works(tip) || self.tickets.len() <= FEW_TRANSFERS;
             node != request.node && other.is_trusted() && is_promising
         };
-        let has_failed =
-            || (is_silent || !health.works(tip)) && self.health().enumerate().any(is_better);
+        let is_affordable = |rounds: f64| {
+            let open = FEW_TRANSFERS.max(self.nodes.iter().map(|entry| entry.owned).sum());
+            self.recent_copies < rounds * open as f64
+        };
+        let has_failed = || {
+            let is_suspect =
+                (is_silent && is_affordable(2.0)) || (!health.works(tip) && is_affordable(1.0));
+            is_suspect && self.health().enumerate().any(is_better)
+        };
         health.reach == Reach::Down
             || (health.was_struck_since(request.sent)
                 && (self.is_lost(now, request) || has_failed()))
@@ -154,7 +192,7 @@ impl<T: Clone> Failover<T> {
     fn is_lost(&self, now: Duration, request: &Request) -> bool {
         let (factor, age) = (1 << request.tries.min(3), now - request.sent);
         let blocks = self.frontier.height().since(request.height);
-        (blocks >= MAX_BLOCKS * u64::from(factor) && age > LEAST_LIFE)
+        (blocks >= MAX_BLOCKS * u64::from(factor) && age > LEAST_LIFE + 2 * self.shared_delay)
             || age > COMMIT_TIMEOUT * factor
     }
 

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use super::Driver;
 use crate::Error;
-use crate::failover::TicketId;
+use crate::failover::{Failover, TicketId};
 use crate::record::Sent;
 
 /// The last word on a submitted payment.
@@ -151,8 +151,17 @@ impl Pending {
     /// Stops sending the transfer if it is [`Self::only_busy`], and says whether it is withdrawn. Each
     /// of its payments is then refused with [`Error::Withdrawn`].
     pub fn withdraw_if_busy(&self) -> bool {
+        self.withdraw(Failover::withdraw_if_busy)
+    }
+
+    /// As [`Self::withdraw_if_busy`], and also if it has not been sent at all, as during a halt.
+    pub fn withdraw_if_untaken(&self) -> bool {
+        self.withdraw(Failover::withdraw_if_untaken)
+    }
+
+    fn withdraw(&self, close: fn(&mut Failover<Arc<Submitted>>, TicketId) -> bool) -> bool {
         let mut failover = self.driver.failover.lock();
-        if !failover.withdraw_if_busy(self.ticket) {
+        if !close(&mut failover, self.ticket) {
             return self.submitted.is_withdrawn();
         }
         self.submitted.waiting.lock().is_withdrawn = true;

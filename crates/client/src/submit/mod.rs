@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use keyturn_chain::{Checkpoint, Header, Height, Transfer};
+use keyturn_chain::{Action, Checkpoint, Header, Height, Transfer};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
@@ -197,10 +197,15 @@ impl Client {
     pub fn submit_bulk(&self, transfer: Transfer, entry: Option<usize>) -> Vec<Pending> {
         let bytes = borsh::object_length(&transfer).expect("a transfer has an encoding");
         let size = Size { bytes, payments: transfer.order.member_count() };
+        let is_opening = matches!(transfer.order.action, Action::Open { .. });
         let (submitted, answers) = Submitted::new(transfer);
-        let ticket = self
-            .driver
-            .report(|failover, now| failover.submit(now, submitted.clone(), size, entry));
+        let ticket = self.driver.report(|failover, now| {
+            let ticket = failover.submit(now, submitted.clone(), size, entry);
+            if is_opening {
+                failover.note_rationed(ticket);
+            }
+            ticket
+        });
         self.driver.has_submitted.notify_one();
         let pending = |(member, answer)| {
             let (driver, submitted) = (self.driver.clone(), submitted.clone());

@@ -40,7 +40,7 @@ pub struct Args {
     /// Let the client choose near nodes, in place of each row's own
     #[arg(long, conflicts_with_all = ["urls", "storm"])]
     near: bool,
-    /// Give up a row that has heard nothing but "busy" for this long [default: never]
+    /// Give up a row that no node has taken after this long [default: never]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     give_up: Option<Duration>,
     /// Fixes the accounts, amounts and entry nodes [default: a random one]

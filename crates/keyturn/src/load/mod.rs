@@ -63,7 +63,7 @@ pub struct Load {
     pub keep_rows: bool,
     /// How long after the last due time a receipt may still come.
     pub patience: Duration,
-    /// A row that has heard nothing but "busy" for this long is given up. Without that, the backlog
+    /// A row that no node has taken after this long is given up. Without that, the backlog
     /// of an overload is itself an overload.
     pub busy_patience: Option<Duration>,
 }

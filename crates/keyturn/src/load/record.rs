@@ -25,7 +25,7 @@ const WINDOW_MS: f64 = 10_000.0;
 pub enum Fate {
     Settled,
     Rejected,
-    /// Every send was answered with "busy", so no node has taken it.
+    /// It was given up, and no node has taken it: any send was answered with "busy".
     Busy,
     /// Nodes said that the ledger drops it, as it does for a frozen sender.
     Refused,

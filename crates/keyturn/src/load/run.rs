@@ -168,10 +168,13 @@ impl Run {
             let mut is_open = is_open.into_iter();
             rows.retain(|_| is_open.next() == Some(true));
             let deadline = Instant::now() + LAST_SEND;
-            self.withdraw_busy(&mut rows);
+            // At the end, rows that a network's outage has kept from being sent are unanswered.
+            let withdraw =
+                if is_over { Pending::withdraw_if_busy } else { Pending::withdraw_if_untaken };
+            self.withdraw(&mut rows, withdraw);
             while is_over && !rows.is_empty() && Instant::now() < deadline {
                 sleep(LAST_SEND / 25).await;
-                self.withdraw_busy(&mut rows);
+                self.withdraw(&mut rows, withdraw);
             }
             if is_over {
                 return self.end_all(&rows, Fate::Unanswered);
@@ -179,14 +182,14 @@ impl Run {
         }
     }
 
-    /// Ends those of `rows` that have heard only "busy". It asks once for each bulk, since every send
+    /// Ends those of `rows` that can be withdrawn. It asks once for each bulk, since every send
     /// waits for the lock that the question takes (journal/overload.md).
-    fn withdraw_busy(&self, rows: &mut Vec<Sent>) {
+    fn withdraw(&self, rows: &mut Vec<Sent>, withdraw: fn(&Pending) -> bool) {
         let mut last: Option<(u64, bool)> = None;
         let is_withdrawn = |row: &mut Sent| {
             let bulk = row.planned.row - row.member as u64;
             last.take_if(|(earlier, _)| *earlier != bulk);
-            last.get_or_insert_with(|| (bulk, row.pending.withdraw_if_busy())).1
+            last.get_or_insert_with(|| (bulk, withdraw(&row.pending))).1
         };
         self.end_all(&Vec::from_iter(rows.extract_if(.., is_withdrawn)), Fate::Busy);
     }

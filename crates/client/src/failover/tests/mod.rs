@@ -1,5 +1,6 @@
 //! Stories on a [model network](model), and single steps.
 
+mod crowded;
 mod model;
 mod waves;
 
@@ -14,6 +15,21 @@ fn nothing_is_resent_while_all_nodes_are_equally_quick_or_equally_slow() {
     // Before the first receipt, a long backlog looks like unheard nodes.
     let slow = run(1, 30, 5, |_, _| Mode::Healthy);
     assert!(slow.resent < 1500, "{} of 29,000", slow.resent);
+}
+
+#[test]
+fn lateness_that_all_nodes_share_keeps_none_out_once_it_has_passed() {
+    let run = run(
+        1,
+        45,
+        2,
+        |_, ms| if (5000..35_000).contains(&ms) { Mode::Thin } else { Mode::Healthy },
+    );
+    for node in 0..NODES {
+        let count = run.sends.iter().filter(|&&(ms, to)| to == node && ms >= 40_000).count();
+        assert!(count > 80, "node {node} got {count} requests");
+    }
+    assert!(run.resent < 2000, "{} of 44,000", run.resent);
 }
 
 #[test]
@@ -86,9 +102,11 @@ fn a_busy_node_gets_no_more_than_it_has_room_for() {
     failover.admitted(Duration::ZERO, request);
     failover.returned(Duration::ZERO, request, &tickets[100..], ErrorCode::Busy);
     assert_eq!((failover.resent(), failover.copied()), (900, 0));
+    assert_eq!(offer(&mut failover, 100, 0, 0), None);
+    assert_eq!(offer(&mut failover, 200, 0, 0).unwrap().2, tickets[100..103]);
     assert_eq!(offer(&mut failover, 400, 0, 0), None);
     failover.receipts(Duration::from_millis(500), request, Height(1), &tickets[..100]);
-    assert_eq!(offer(&mut failover, 510, 0, 0).unwrap().2, tickets[100..250]);
+    assert_eq!(offer(&mut failover, 510, 0, 0).unwrap().2, tickets[103..175]);
 }
 
 #[test]
@@ -271,4 +289,26 @@ fn insured_transfers_go_to_two_nodes_until_theirs_has_brought_a_receipt() {
         }
     }
     assert_eq!(failover.copied(), 0);
+}
+
+#[test]
+fn one_node_that_always_says_busy_slows_no_other() {
+    let run = run(1, 20, 0, |node, _| if node == 0 { Mode::Busy } else { Mode::Healthy });
+    assert!(run.percentile(99) <= 850 && run.percentile(100) <= 1100, "{}", run.percentile(100));
+}
+
+#[test]
+fn an_opening_that_is_refused_again_and_again_is_sent_ever_more_rarely() {
+    let mut failover = Failover::new(1, Duration::from_millis(BLOCK_MS), 7);
+    let opening = failover.submit(Duration::ZERO, (), Size { bytes: 140, payments: 1 }, None);
+    failover.note_rationed(opening);
+    let mut tries = 0;
+    for ms in (0..30_000).step_by(10) {
+        if let Some((_, request, _)) = offer(&mut failover, ms, 0, 0) {
+            let busy = Failure::Code(ErrorCode::Busy);
+            failover.ended(Duration::from_millis(ms), request, Some(busy));
+            tries += 1;
+        }
+    }
+    assert!((15..40).contains(&tries), "{tries}");
 }

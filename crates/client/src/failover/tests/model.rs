@@ -21,6 +21,7 @@ pub enum Mode {
     /// It refuses connections.
     Stopped,
     Stalled,
+    Busy,
 }
 
 pub struct Setup {
@@ -118,6 +119,7 @@ pub fn run_with(
                     (Mode::Dark, wait) => {
                         at(ms + wait as u64, Event::Probed(node, Err(Failure::Silent)))
                     }
+                    (Mode::Busy, _) => at(answer, Event::Probed(node, Ok(()))),
                     (mode, _) => at(answer, Event::Probed(node, refusal(mode).map_or(Ok(()), Err))),
                 },
                 Output::Send { request, node, tickets } => {
@@ -174,6 +176,7 @@ fn refusal(mode: Mode) -> Option<Failure> {
     match mode {
         Mode::Stopped => Some(Failure::Broken),
         Mode::Stalled => Some(Failure::Code(ErrorCode::Stalled)),
+        Mode::Busy => Some(Failure::Code(ErrorCode::Busy)),
         _ => None,
     }
 }
