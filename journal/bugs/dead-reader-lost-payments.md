@@ -8,9 +8,8 @@
 So it is the same in every run, with or without `--holds`, and works at nodes that have pruned earlier blocks. Counting from the page's start was simpler, but would give one payment different lines.
 Lines in the file of `--out` stay as they were, since a run after a crash compares them.
 
-**What remains.** A reader that reads ahead and gives no `--after` can still lose lines. Nothing but that reader knows its place.
+**With no `--after`,** a reader that read ahead could still lose lines in 0.4.1. Nothing but that reader knows its place.
 Take two readers that read the same bytes at the same times and then die, one with all lines booked and one with none. The command sees no difference, so it could serve the second only by sending every line since the first at each start.
-Refusing a pipe with no `--after` would stop the readers that book each line before they read on, which release 0.4.0 documents and which lose nothing.
-`known_limit_a_reader_that_reads_ahead_and_keeps_no_cursor_misses_no_payment` shows it.
+Release 0.4.1 kept that mode for the readers that book each line before they read on. Release 0.5.0 refuses a pipe or a socket with no `--after`, since it cannot tell the two kinds apart. That deleted the lines in doubt that the cursor kept. Writing from a thread, with no waiting for an empty pipe, was tried: the report of a signal then hung on the full pipe.
 
-**Test.** `a_reader_that_reads_ahead_and_dies_misses_no_payment`.
+**Tests.** `a_reader_that_reads_ahead_and_dies_misses_no_payment`, `a_reader_that_gives_no_cursor_is_refused_and_the_cursor_stays`.

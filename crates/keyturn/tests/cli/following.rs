@@ -43,7 +43,7 @@ fn every_payment_is_listed_once_however_often_the_follower_is_killed() {
     assert_eq!(listed(), *received);
     assert_eq!(sandbox.ok(&format!("{FOLLOW} --once"))["count"], 0);
 
-    sandbox.fails("bad_input", "account follow test:1 --cursor cursor --once");
+    sandbox.fails("bad_input", "account follow test:1 --cursor cursor --once --after=");
     fs::remove_file(sandbox.path("cursor")).unwrap();
     assert!(sandbox.fails("bad_input", FOLLOW).contains("would repeat"));
 }

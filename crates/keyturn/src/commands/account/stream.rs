@@ -11,8 +11,6 @@ use tokio::net::unix::pipe;
 
 /// An empty pipe takes this much at once, without blocking.
 const PIPE_BYTES: usize = 4096;
-/// What a local socket and its reader's buffer hold by default. Its writer cannot see how full it is.
-const SOCKET_BYTES: usize = 320 << 10;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 
@@ -23,25 +21,18 @@ impl Stream {
         Self(file)
     }
 
-    /// Of the lines that were in doubt `before` and the new ones, those that a reader may not have used.
-    pub fn in_doubt(&self, before: Option<String>, lines: &[String]) -> io::Result<Option<String>> {
+    /// Whether another program takes the lines. Only that one knows which of them it has used.
+    pub fn has_reader(&self) -> io::Result<bool> {
         let kind = self.0.metadata()?.file_type();
-        if kind.is_fifo() {
-            return Ok(lines.last().cloned().or(before));
-        }
-        let all = before.unwrap_or_default() + &lines.concat();
-        let older = &all.as_bytes()[..all.len().saturating_sub(SOCKET_BYTES)];
-        let start = older.iter().rposition(|&byte| byte == b'\n').map_or(0, |end| end + 1);
-        Ok((kind.is_socket() && !all.is_empty()).then(|| all[start..].to_owned()))
+        Ok(kind.is_fifo() || kind.is_socket())
     }
 
     /// Returns once the lines are on disk, or a pipe's reader has taken them. It calls `waiting`
-    /// for as long as the reader keeps it waiting.
-    ///
-    /// The last line goes by itself. A reader that comes for it has used up the others, whatever
-    /// buffer it has.
+    /// for as long as the reader keeps it waiting. A full pipe would hold up a signal.
     pub async fn deliver(&mut self, lines: &[String], waiting: impl Fn()) -> io::Result<()> {
-        let Some((last, others)) = lines.split_last() else { return Ok(()) };
+        if lines.is_empty() {
+            return Ok(());
+        }
         let kind = self.0.metadata()?.file_type();
         if kind.is_file() && self.last_byte().is_some_and(|byte| byte != b'\n') {
             // A full disk or a kill has torn a line. The cursor is still before it.
@@ -52,10 +43,10 @@ impl Stream {
             return if kind.is_file() { self.0.sync_data() } else { Ok(()) };
         }
         let longest = lines.iter().map(String::len).fold(1, usize::max);
-        for some in others.chunks((PIPE_BYTES / longest).max(1)) {
+        for some in lines.chunks((PIPE_BYTES / longest).max(1)) {
             self.hand_over(&some.concat(), &waiting).await?;
         }
-        self.hand_over(last, &waiting).await
+        Ok(())
     }
 
     /// `None` if the file is empty or cannot be read. A shell opens it only for writing.

@@ -77,7 +77,7 @@ fn an_output_keeps_its_nature_and_its_permissions() {
         test -p pipe; grep -q ,settled, piped
         pay /dev/fd/1 > both; grep -q ^line,reference both; grep -q 'are settled' both
         echo kept > log; pay /dev/fd/3 3>> log; grep -q kept log; grep -q ,settled, log
-        keyturn account follow bank --once --cursor cursor --out /dev/fd/1 | grep receiver"#,
+        keyturn account follow bank --once --cursor cursor --after= --out /dev/fd/1 | grep receiver"#,
     );
     fs::hard_link(sandbox.path("day.csv"), sandbox.path("same.csv")).unwrap();
     sandbox.fails("bad_input", "pay day.csv --from bank --results same.csv");

@@ -1,6 +1,5 @@
 //! `account follow` is killed, or its output cannot be written.
 
-use std::collections::HashSet;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::os::fd::OwnedFd;
@@ -30,42 +29,16 @@ fn id_in(line: &str) -> Option<String> {
 }
 
 #[test]
-fn a_reader_that_dies_with_any_line_in_its_hands_misses_no_payment() {
+fn a_reader_that_gives_no_cursor_is_refused_and_the_cursor_stays() {
     let (sandbox, _net) = with_bank(&quick(1));
-    receive(&sandbox, 30);
-    for booked_before in [3, 29, 30] {
-        shell(&sandbox, "rm -f cursor");
-        let mut follower = sandbox.keyturn(FOLLOW).stdout(Stdio::piped()).spawn().unwrap();
-        let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines().map(Result::unwrap);
-        let mut booked: HashSet<_> =
-            lines.by_ref().take(booked_before).filter_map(|line| id_in(&line)).collect();
-        lines.next().unwrap();
-        // Time for the cursor to move, if it is going to.
-        sandbox.ok("transfer --from test:0 --to test:1 --amount 1 --reference WAIT");
-        follower.kill().unwrap();
-        follower.wait().unwrap();
-
-        let rest = sandbox.keyturn(&format!("{FOLLOW} --once")).output().unwrap().stdout;
-        booked.extend(String::from_utf8(rest).unwrap().lines().filter_map(id_in));
-        assert_eq!(booked.len(), 31, "after {booked_before} lines");
-        assert_eq!(sandbox.ok(&format!("{FOLLOW} --once"))["count"], 0);
+    for out in ["", "--out /dev/fd/1"] {
+        let said = sandbox.fails("usage", &format!("{FOLLOW} --once {out}"));
+        assert!(said.contains("--after"), "{said}");
     }
-}
-
-#[test]
-fn lines_that_were_left_in_a_socket_are_sent_again() {
-    let (sandbox, _net) = with_bank(&quick(1));
-    receive(&sandbox, 10);
     let (_unread, socket) = UnixStream::pair().unwrap();
-    let mut follower = sandbox.keyturn(FOLLOW).stdout(OwnedFd::from(socket)).spawn().unwrap();
-    let cursor = || fs::read_to_string(sandbox.path("cursor")).unwrap_or_default();
-    let next =
-        || serde_json::from_str::<Value>(&cursor()).unwrap_or_default()["cursor"]["next"].take();
-    until("the cursor moves", || next().as_u64() > Some(0));
-    follower.kill().unwrap();
-    follower.wait().unwrap();
-    let again = sandbox.keyturn(&format!("{FOLLOW} --once")).output().unwrap().stdout;
-    assert_eq!(String::from_utf8(again).unwrap().lines().filter_map(id_in).count(), 11);
+    let mut follower = sandbox.keyturn(&format!("{FOLLOW} --once"));
+    assert!(!follower.stdout(OwnedFd::from(socket)).status().unwrap().success());
+    assert_eq!(sandbox.ok(&format!("{FOLLOW} --once --out in"))["count"], 1);
 }
 
 #[test]
@@ -73,7 +46,8 @@ fn a_pipe_that_nobody_reads_holds_up_no_signal_and_its_closing_is_an_error() {
     let (sandbox, _net) = with_bank(&quick(1));
     receive(&sandbox, 500);
     for is_closed in [false, true] {
-        let mut follower = sandbox.keyturn(FOLLOW).stdout(Stdio::piped()).spawn().unwrap();
+        let follow = format!("{FOLLOW} --after=");
+        let mut follower = sandbox.keyturn(&follow).stdout(Stdio::piped()).spawn().unwrap();
         let pipe = follower.stdout.take().unwrap();
         until("it prints", || rustix::io::ioctl_fionread(&pipe).unwrap() > 0);
         match is_closed {
@@ -163,7 +137,7 @@ fn a_reader_that_reads_ahead_and_dies_misses_no_payment() {
         let all = text.lines().filter_map(|it| serde_json::from_str::<Value>(it).ok());
         Vec::from_iter(all.filter(|it| it["transfer"].is_string()))
     };
-    let taken = lines("");
+    let taken = lines("--after ''");
     assert_eq!((taken.len(), &lines("--after ''")), (11, &taken));
     for booked in [1, 4, 11] {
         assert_eq!(lines(&format!("--after {}", taken[booked - 1]["cursor"])), taken[booked..]);
@@ -192,13 +166,4 @@ fn a_torn_line_is_ended_before_the_next_is_appended() {
     shell(&sandbox, &format!("printf '{{\"amo' >log; keyturn {FOLLOW} --once --json >>log"));
     let log = fs::read_to_string(sandbox.path("log")).unwrap();
     assert_eq!(log.lines().skip(1).filter_map(id_in).count(), 1, "{log}");
-}
-
-#[test]
-#[should_panic(expected = "the lines that the reader held are lost")]
-fn known_limit_a_reader_that_reads_ahead_and_keeps_no_cursor_misses_no_payment() {
-    let (sandbox, _net) = with_bank(&quick(1));
-    shell(&sandbox, &format!("keyturn {FOLLOW} --once | cat >/dev/null"));
-    let count = sandbox.ok(&format!("{FOLLOW} --once --out in"))["count"].take();
-    assert_eq!(count, 1, "the lines that the reader held are lost");
 }

@@ -21,7 +21,7 @@ use super::statement::describe_entry;
 use super::stream::Stream;
 use crate::commands::interruptible;
 use crate::destination::Destination;
-use crate::failure::{BAD_INPUT, Result, failure};
+use crate::failure::{BAD_INPUT, Result, USAGE, failure};
 use crate::files;
 use crate::output::{Report, progress};
 use crate::party::Party;
@@ -43,7 +43,7 @@ pub struct Args {
     #[arg(long, value_name = "HEIGHT", default_value = "0")]
     from: Start,
     /// Go on after the printed line that had this `cursor`, whatever the file says. If it is empty,
-    /// begin at --from
+    /// begin at --from. Output into a pipe or a socket needs it
     #[arg(long, value_name = "CURSOR")]
     after: Option<String>,
     /// End at the newest block, and do not wait for more
@@ -79,10 +79,6 @@ struct Saved {
     cursor: Cursor,
     /// The length of `--out` up to the cursor. Any more was written by a run that then crashed.
     out_bytes: u64,
-    /// The last lines that went to another program. It may have died before it used them, so they
-    /// are sent again unless the run ended by itself.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    in_doubt: Option<String>,
 }
 
 /// Where the lines go.
@@ -152,6 +148,14 @@ impl Args {
                 Out::Stream(Stream::new(io::stdout().as_fd().try_clone_to_owned()?.into()), None)
             }
         };
+        if let (Out::Stream(stream, _), None) = (&out, &self.after)
+            && stream.has_reader()?
+        {
+            let cause = "only the program that reads these lines knows which it has booked. Give \
+                         --after with the `cursor` of its last line, or --after '' if it has none. \
+                         Or write to a file with --out";
+            return Err(failure(USAGE, cause));
+        }
         to.clone().map(|to| to.apart_from(&self.cursor)).transpose()?;
         self.source.run("the account", async |light| {
             let saved = self.resume(&light, id, &cursor, &lock, &mut out).await?;
@@ -166,9 +170,8 @@ impl Args {
         cursor: &Destination,
         mut out: Out<'_>,
     ) -> Result<Report> {
-        match &mut out {
-            Out::File(lines) => saved.find_place(lines, cursor)?,
-            Out::Stream(stream, _) => self.print(stream, saved.in_doubt.as_slice()).await?,
+        if let Out::File(lines) = &mut out {
+            saved.find_place(lines, cursor)?;
         }
         let (mut count, mut following) = (0, None::<Following>);
         loop {
@@ -204,9 +207,6 @@ impl Args {
                 }
                 Err(error) => return Err(error),
             }
-        }
-        if saved.in_doubt.take().is_some() {
-            saved.write(cursor)?;
         }
         let through = saved.cursor.next.back(1);
         let fields = json!({"id": saved.cursor.account, "count": count, "through": through});
@@ -258,7 +258,7 @@ impl Args {
             (None, Start::Now) => light.cursor_now(id).await?,
         };
         lock.clear()?;
-        let saved = Saved { cursor: start, out_bytes: 0, in_doubt: None };
+        let saved = Saved { cursor: start, out_bytes: 0 };
         saved.write(cursor).map(|()| saved)
     }
 
@@ -308,17 +308,13 @@ impl Args {
                         lines.push(line(fields));
                     }
                 }
-                self.print(stream, &lines).await?;
-                saved.in_doubt = stream.in_doubt(saved.in_doubt.take(), &lines)?;
+                // A slow reader is no reason to give up.
+                let waiting = || self.source.note_progress();
+                stream.deliver(&lines, waiting).await.context("cannot print")?;
             }
         }
         saved.cursor = cursor;
         saved.write(cursor_file)
-    }
-
-    /// A slow reader is no reason to give up.
-    async fn print(&self, stream: &mut Stream, lines: &[String]) -> Result<()> {
-        stream.deliver(lines, || self.source.note_progress()).await.context("cannot print")
     }
 }
 
