@@ -12,4 +12,4 @@ Two drafts of one block would be the very same order, so each gives up a random 
 
 **Cost.** Before protocol version 5, the signer of such a draft must name nodes. An account whose earlier orders are gone needs `--again`. Python's `draft_move` is a call for a new payment, and stays as it is.
 
-**Tests.** `a_drafted_transfer_with_no_reference_is_paid_once`, `of_two_open_drafts_with_no_reference_only_the_one_that_paid_succeeds`, `a_payment_with_no_reference_is_drafted_anew_once_its_draft_is_withdrawn`.
+Release 0.5.0 [demands a reference](unnamed-transfer-paid-twice.md#what-replaced-it), and all of this is deleted.

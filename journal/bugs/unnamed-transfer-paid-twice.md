@@ -18,8 +18,6 @@ The run reads the account's orders from before protocol version 5, as one with a
 
 A tester of payments found that the first version called an expired hold made, and that after the raise its note blocked `--again`.
 
-**Tests.** `a_hold_with_no_reference_is_made_again_only_once_it_has_ended_unpaid`, `a_transfer_with_no_reference_is_paid_once_though_no_note_of_it_is_left`.
-
 ## Two runs that both report the payment
 
 A run takes a receipt for its own only if that is of the very order that it signed. Runs on different machines differ only in a random remainder of the last valid height, which is one of 76 with the default window.
@@ -32,6 +30,9 @@ If they draw the same, they sign the same bytes, and each sees just what it woul
 | A far last valid height | A payment in doubt would stay so for days |
 | A first order that locks the payment | It costs a block and a rejected entry each time, and nobody can tell a dead holder of the lock from a slow one |
 
-The fix stays, since the old bug paid twice. This one pays once, and both runs print the same id.
+## What replaced it
 
-**Expected to fail:** `known_limit_of_two_equal_runs_on_different_machines_only_one_reports_the_payment`.
+Release 0.5.0 takes the first option, with no exception for a terminal: a payment needs `--reference` or `--again`. No derived reference can tell a repeat from an equal payment, and each guard on top of it had a hole of its own.
+At a terminal a drawn reference would have been handy, but a job under `docker run -t` that 0.4.1 refused as a duplicate would then have paid again. The derivation is deleted, with its checks in drafts. The notes of unfinished runs stay, for `--again`.
+
+**Test.** `a_payment_with_no_reference_is_refused_unless_each_run_is_to_pay`.

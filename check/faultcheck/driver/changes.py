@@ -151,7 +151,7 @@ async def _win_back(f: Faults, wallet: Path) -> None:
     grants.write_text("holder,old_keys,new_keys\n{holder},{old_keys},{new_keys}\n".format(**row))
     await activation(f, 0, await propose(f, f.net.nodes, "--grant-keys", grants))
     await await_rejoin(f.tap)
-    pay = ("transfer", "--to", "test:993", "--amount", 1, "--from")
+    pay = ("transfer", "--to", "test:993", "--amount", 1, "--again", "--from")
     steps = {
         "thief's rekey": ("account", "rekey", "--without-backup", thief, "--suite", "lattice"),
         "claim": ("account", "claim", wallet, "--grant-keys", grants),

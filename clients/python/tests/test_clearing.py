@@ -476,7 +476,9 @@ def test_it_signs_each_order_that_the_command_line_drafts(network, client, issue
     order(issuer, "account", "issue", "--amount", 9, "--reference", "DRAFTED")
     order(issuer, "account", "open", to, "--amount", 5)
     for end in ("accept", "decline"):
-        held = order(issuer, "transfer", "--to", to, "--amount", 2, "--hold", 600, "--memo", end)
+        held = order(
+            issuer, "transfer", "--to", to, "--amount", 2, "--hold=600", "--again", "--memo", end
+        )
         assert order(member, "hold", end, held.order.id.hex()).memo == end.encode()
     order(issuer, "account", "redeem", "--amount", 2, "--reference", "UNDRAFTED")
     order(issuer, "account", "suspend", to)

@@ -91,7 +91,7 @@ def test_five_eras_lose_nothing_and_both_verifiers_follow_them(
     for suite in (SMALL, FAST):
         wallet = network.fund(tmp_path / suite, suite)
         assert client.pay(wallet, shop, 1, "by-python").settled
-        network.run("transfer", "--from", tmp_path / suite, "--to=test:1", "--amount=1")
+        network.run("transfer", "--from", tmp_path / suite, "--to=test:1", "--amount=1", "--again")
     network.run(
         "account", "rekey", "--without-backup", tmp_path / "bank", "--suite", f"ed25519+{SMALL}"
     )

@@ -59,7 +59,7 @@ def test_a_child_uses_neither_the_sockets_nor_the_locks_of_its_parent(network, b
 
     # An earlier order makes the parent's search ask a node.
     elsewhere = shutil.copytree(bank.directory, bank.directory.with_name("elsewhere"))
-    network.run("transfer", "--from", elsewhere, "--to", shop.hex(), "--amount=1")
+    network.run("transfer", "--from", elsewhere, "--to", shop.hex(), "--amount=1", "--again")
     with network.client(transport=(transport := Ports()), patience_s=300) as client:
         client.tip()
         transport.holds = release = threading.Event()

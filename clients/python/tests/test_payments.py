@@ -187,7 +187,7 @@ def test_an_account_leaves_its_classical_key_and_keeps_its_id(network, client, b
         client.pay(old, shop, 1, "INV-1")
     assert client.pay(bank, shop, 1, "INV-1").settled
     assert client.pay(Wallet.load(bank.directory), shop, 1, "INV-2").settled
-    paid = network.run("transfer", "--from", bank.directory, "--to=test:1", "--amount=1")
+    paid = network.run("transfer", "--from", bank.directory, "--to=test:1", "--amount=1", "--again")
     assert paid["outcome"] == "settled"
 
 

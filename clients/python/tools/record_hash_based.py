@@ -34,7 +34,9 @@ class HashBased(Recorder):
             self.run(f"localnet migrate --dir net --suite {suite}")
         self.run(f"account new wallet --suite {SMALL}")
         self.run("account open wallet/account.json --from test:0 --amount 5")
-        paid = self.proof("payment", "transfer --from wallet --to test:1 --amount 1 --receipt")
+        paid = self.proof(
+            "payment", "transfer --from wallet --to test:1 --amount 1 --again --receipt"
+        )
         self.record_chain()
         self.record_account("payer", paid["sender"])
 

@@ -13,7 +13,7 @@ class Crossing(Recorder):
         self.run("localnet migrate --dir net --suite hybrid")
         self.run("account new wallet --suite hybrid")
         self.run("account open wallet/account.json --from test:0 --amount 500")
-        pay = "transfer --from wallet --to test:1 --amount 10 --receipt"
+        pay = "transfer --from wallet --to test:1 --amount 10 --again --receipt"
         before = self.proof("receipt-version-1", pay)
         self.enact("--protocol-version 3")
         self.proof("receipt-version-3", pay)

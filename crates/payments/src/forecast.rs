@@ -38,8 +38,6 @@ pub enum Purpose {
     Sign,
     /// They are those of a file, which may have been edited since a run began it.
     SignFile,
-    /// There is one, whose reference follows from the rest of it.
-    SignImplied,
     /// Their references have just been drawn.
     SignNew,
     /// They are signed already.
@@ -68,7 +66,7 @@ impl Forecast {
             return Err(Error::Refused("an atomic bulk needs protocol version 5".into()));
         }
         let earlier = match purpose {
-            Purpose::Sign | Purpose::SignFile | Purpose::SignImplied => {
+            Purpose::Sign | Purpose::SignFile => {
                 payroll.earlier_attempts(light, sender, search).await
             }
             Purpose::SignNew => {

@@ -1,4 +1,4 @@
-//! A wallet's notes of transfers with no reference that have not reported their outcome. Running such
+//! A wallet's notes of transfers with a drawn reference that have not reported their outcome. Running such
 //! a command again may be another payment (journal/bugs/transfer-repeated-in-doubt.md).
 //!
 //! Each is an empty file, which its run keeps locked. So a run that goes on is not taken for one in doubt.

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use keyturn_chain::{CheckpointStatus, Reason};
-use keyturn_client::{Light, Record};
+use keyturn_client::Light;
 use keyturn_crypto::Hash;
 use keyturn_payments::csv::write_results;
 use keyturn_payments::{Run, Sending, format_time};
@@ -36,19 +36,9 @@ impl Results {
 
     /// Sends what is left, unless the forecast stops it. The file is written also if the run is cut short.
     pub fn run(
-        self,
-        source: &Source,
-        sending: impl AsyncFnOnce(&Light) -> Result<Sending>,
-    ) -> Result<Report> {
-        self.run_checking(source, sending, |_| Ok(()))
-    }
-
-    /// As [`Self::run`], but it reports nothing if an outcome that is not this run's fails `check`.
-    pub fn run_checking(
         mut self,
         source: &Source,
         sending: impl AsyncFnOnce(&Light) -> Result<Sending>,
-        check: impl Fn(&Record) -> Result<()>,
     ) -> Result<Report> {
         let notify = &notices(source);
         let work = async |light: Light| {
@@ -72,7 +62,6 @@ impl Results {
             Ok(light.checkpoint_status())
         };
         let ended = source.run("the receipts", async |light| interruptible(work(light)).await);
-        self.run.earlier().try_for_each(check)?;
         self.report(ended)
     }
 

@@ -168,7 +168,7 @@ fn a_check_at_pruned_nodes_says_what_the_state_proves_and_no_more() {
     let [a, b, c] = ["alder", "birch", "cedar"].map(|name| {
         sandbox.ok(&format!("account new {name} --suite classical"));
         let mut opened = sandbox.ok(&format!("account open {name} --from bank --amount 100"));
-        sandbox.ok(&format!("transfer --from {name} --to bank --amount 1"));
+        sandbox.ok(&format!("transfer --from {name} --to bank --amount 1 --again"));
         opened["receiver"].take()
     });
     let bank = sandbox.ok("account show bank")["id"].take();

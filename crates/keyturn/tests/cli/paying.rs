@@ -146,7 +146,7 @@ fn an_account_keeps_its_id_and_money_through_every_suite() {
         let shown = sandbox.ok("account show wallet");
         assert_eq!((&shown["id"], &shown["suite"]), (&id, &Value::from(suite)));
     }
-    sandbox.fails("missing_key", "transfer --from stolen --to test:1 --amount 10");
+    sandbox.fails("missing_key", "transfer --from stolen --to test:1 --amount 10 --again");
     let supply = sandbox.ok("account supply");
     assert_eq!((&supply["total"], &supply["classical"]), (&"100000".into(), &"99920".into()));
 }

@@ -173,7 +173,7 @@ fn a_wallet_of_release_0_2_does_not_sign_for_another_holder_in_its_token() {
     copy("wallet/account.json", "bob/account.json");
     sandbox.ok("account new joint --threshold 1 --holder ann bob");
     sandbox.ok("account open joint --from test:0 --amount 10");
-    sandbox.ok("payment draft --from joint --to test:1 --amount 1 --out draft");
+    sandbox.ok("payment draft --from joint --to test:1 --amount 1 --again --out draft");
     assert!(token.refusal("payment sign draft --from ann --out draft").contains("no holder"));
     token.ok("payment sign draft --from bob --out draft");
     sandbox.ok("payment submit draft");

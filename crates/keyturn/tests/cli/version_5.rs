@@ -37,9 +37,7 @@ fn checked_raise() -> bool {
     // The backup lacks most of the account's earlier references, and no node here has them.
     sandbox.fails("pruned", &on_pruned(&invoice("backup", 1)));
     sandbox.fails("pruned", &on_pruned(&invoice("backup", invoices)));
-    let unnamed = on_pruned("transfer --from backup --to shop --amount 1");
-    assert!(sandbox.fails("pruned", &unnamed).contains("--again"));
-    sandbox.ok(&format!("{unnamed} --again"));
+    sandbox.ok(&on_pruned("transfer --from backup --to shop --amount 1 --again"));
     for number in 0..invoices {
         assert_eq!(sandbox.ok(&invoice("backup", number))["earlier"], true, "{number}");
     }

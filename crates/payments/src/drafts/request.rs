@@ -46,9 +46,6 @@ impl Request<'_> {
         if let Some(obstacle) = forecast.obstacle(payroll) {
             return Err(obstacle);
         }
-        if purpose == Purpose::SignImplied && !forecast.has_open() {
-            return Err(Error::Duplicate("another run has just made this very payment".into()));
-        }
         let (earlier, account) = (forecast.ended(), &forecast.account);
         let open = (0..payroll.rows.len()).filter(|&place| forecast.fates[place].is_open());
         let line = |place: usize| Line::of(&payroll.rows[place], &payroll.payments[place]);
@@ -69,10 +66,6 @@ impl Request<'_> {
             Some(blocks) => (forecast.height, forecast.height + blocks),
             None => (forecast.through, light.last_valid(forecast.through)),
         };
-        // Only this height tells two drafts of one such payment apart.
-        let spread =
-            if purpose == Purpose::SignImplied { last_valid.since(unpaid_through) / 16 } else { 0 };
-        let last_valid = last_valid.back(rand::random_range(0..=spread));
         if let ([only], false, Some(_)) = (&mut payments[..], is_named, long_blocks) {
             only.reference = History::fresh_reference(sent).to_string();
         }
@@ -137,7 +130,7 @@ impl Request<'_> {
 
     /// For how many blocks the orders are valid, if they are long.
     fn long_blocks(&self, light: &Light, owner: &Owner) -> Result<Option<u64>> {
-        let is_unnamed = matches!(self.purpose, Purpose::SignImplied | Purpose::SignNew);
+        let is_unnamed = self.purpose == Purpose::SignNew;
         let is_long =
             owner.sole().is_none() || (is_unnamed && light.version().has(Rule::LongOrders));
         let Some(hours) = self.valid_hours.or(is_long.then_some(JOINT_HOURS)) else {

@@ -3,12 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use keyturn_chain::{Action, Details, Height, Order, Reference};
-use keyturn_client::{Light, ReferenceText};
+use keyturn_client::ReferenceText;
 use keyturn_payments::drafts::Request;
-use keyturn_payments::{Error, Payroll, Purpose, Row};
+use keyturn_payments::{Payroll, Purpose, Row};
 
 use super::summary::Summary;
-use crate::commands::sending::{Sending, implied};
+use crate::commands::sending::{Sending, require_named};
 use crate::destination::Destination;
 use crate::failure::Result;
 use crate::output::Report;
@@ -49,21 +49,13 @@ pub(super) struct Single {
 }
 
 impl Single {
-    /// Gives it the reference that it would have if it were sent at once.
+    /// Draws a reference if it has none.
     pub fn name(self, source: &Source, from: &Party) -> Result<(Payroll, Purpose)> {
         let Self { reference, again, action, details } = self;
         let sender = from.id(&source.roots)?;
-        let pays = matches!(action, Action::Pay { .. } | Action::Hold { .. });
+        require_named(from, &action, reference.is_some() || again)?;
         let (reference, purpose) = match reference {
             Some(text) => (text, Purpose::Sign),
-            None if pays && !again && !matches!(from, Party::Test(_)) => {
-                let search = &from.search(Height::GENESIS)?;
-                let unused = async |light: Light| {
-                    light.account(sender).await.map_err(Error::of_sender)?;
-                    implied::unused(&light, (sender, search), &action, &details).await
-                };
-                (source.run("the nodes", unused)?.into(), Purpose::SignImplied)
-            }
             None => (Reference(rand::random()).into(), Purpose::SignNew),
         };
         let (_, to, amount) =

@@ -10,7 +10,7 @@ use std::fmt::Write;
 use std::path::PathBuf;
 
 use keyturn_chain::{Action, Amount, Height};
-use keyturn_client::{AccountFile, Light, Paid, ReferenceText};
+use keyturn_client::{AccountFile, Light, ReferenceText};
 use keyturn_payments::drafts::{Document, Drafted, Form, NewKeys, Request};
 use keyturn_payments::{Payroll, Purpose, Run, Sending};
 use serde_json::json;
@@ -19,7 +19,7 @@ use self::act::Single;
 pub use self::act::{Acting, write_draft};
 use self::summary::VOIDING;
 use super::rekeyed::report_change_of_keys;
-use super::sending::{implied, report_paid};
+use super::sending::report_paid;
 use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::operator::grants;
@@ -56,7 +56,7 @@ pub struct Draft {
     /// Its amount
     #[arg(long, requires = "to")]
     amount: Option<Amount>,
-    /// Its reference. With none, an account pays the same amount to the same receiver only once
+    /// Its reference. It needs this or --again, unless it is from a test account
     #[arg(long, value_name = "TEXT", requires = "to")]
     reference: Option<ReferenceText>,
     /// Draw a new reference, so that each draft is another payment
@@ -205,17 +205,12 @@ impl Submit {
                 report_change_of_keys(&light, document.sender, &change, paid).await
             });
         }
-        let is_implied = matches!(&payroll.payments[..], [only] if implied::is_implied(only));
-        let own = transfers.first().filter(|_| is_implied).map(|it| it.order.id());
         if let (Form::Act, [act]) = (document.format, &payroll.payments[..]) {
             if self.results.is_some() {
                 return Err(failure(BAD_INPUT, "the file has no payments, so it has no --results"));
             }
             return self.source.run("a receipt", async |light| {
                 let paid = document.send_one(&light, act.clone(), transfers).await?;
-                if let (Some(own), Paid::Before(first)) = (own, &paid) {
-                    implied::require_own_hold(&light, own, first).await?;
-                }
                 report_paid(&light, act.order(document.sender, Height::GENESIS), paid, None).await
             });
         }
@@ -227,7 +222,6 @@ impl Submit {
         let search = document.search(&transfers, genesis.window_blocks);
         let run = Run::new(payroll, document.sender, search).with_purpose(Purpose::Submit);
         let results = Results::new(run, &self.file, self.results.as_deref())?;
-        let is_own = |first: &_| own.map_or(Ok(()), |own| implied::require_own(own, first));
-        results.run_checking(&self.source, async |_| Ok(Sending::Signed(transfers)), is_own)
+        results.run(&self.source, async |_| Ok(Sending::Signed(transfers)))
     }
 }

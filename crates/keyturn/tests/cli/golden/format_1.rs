@@ -117,7 +117,7 @@ fn a_node_starts_from_the_home_serves_its_past_and_goes_on() {
         assert_eq!(served["hash"], verify(&sandbox, file)["hash"]);
     }
     assert_eq!(sandbox.ok("account statement wallet")["count"], 3);
-    let mut pay = sandbox.keyturn("transfer --from wallet --to test:0 --amount 70");
+    let mut pay = sandbox.keyturn("transfer --from wallet --to test:0 --amount 70 --again");
     let paid = pay.env("KEYTURN_PASSPHRASE", "golden").output().unwrap();
     assert!(paid.status.success(), "{paid:?}");
     assert_eq!(sandbox.ok("account show wallet")["balance"], "100");

@@ -127,7 +127,7 @@ fn a_forger_of_ed25519_gains_nothing_and_the_true_owners_return_by_proposal() {
     tries_the_laggards_seat(&net, &forged);
     tries_the_links(&net, &forged);
     for theft in [
-        "transfer --from thief --to test:9 --amount 500",
+        "transfer --from thief --to test:9 --amount 500 --again",
         "account rekey thief --without-backup --suite lattice",
     ] {
         sandbox.fails("frozen", theft);
@@ -160,7 +160,7 @@ fn a_forger_of_ed25519_gains_nothing_and_the_true_owners_return_by_proposal() {
     assert_eq!(sandbox.run("account claim thief --grant-keys thiefs.csv").0, 1);
     sandbox.ok("account claim owner --grant-keys grants.csv");
     assert_eq!(sandbox.ok("account claim owner --grant-keys grants.csv")["changed"], false);
-    sandbox.ok("transfer --from owner --to test:1 --amount 500");
+    sandbox.ok("transfer --from owner --to test:1 --amount 500 --again");
     sandbox.ok("key claim --home net/node3 --grant-keys grants.csv");
     until("the laggard votes", || get(&net, LAGGARD, "/v1/status")["voting"] == true);
 

@@ -22,11 +22,11 @@ fn a_repeat_below_the_floor_gets_its_first_outcome_and_only_a_statement_shows_to
     let pay = |name: &str, amount: u64| {
         format!("transfer --from bank {created} --reference {name} --amount {amount}")
     };
-    sandbox.fails("bad_input", "transfer --from bank --to test:1 --amount 1");
+    sandbox.fails("bad_input", "transfer --from bank --to test:1 --amount 1 --again");
     sandbox.fails("bad_input", &format!("transfer --from test:0 {created} --amount 1"));
     let rent = sandbox.ok(&pay("rent", 1));
     assert_eq!((&rent["created"], &rent["earlier"]), (&opened.into(), &false.into()));
-    sandbox.ok(&format!("payment draft --from bank {created} --amount 1 --out draft"));
+    sandbox.ok(&format!("payment draft --from bank {created} --amount 1 --again --out draft"));
     sandbox.ok("payment sign draft --from bank --offline --out draft");
 
     for blocks in [0, 45] {

@@ -74,7 +74,7 @@ fn what_a_dry_run_foresees_stops_every_real_run_before_its_first_payment() {
     write(&sandbox, "to,amount,reference\nTO,600,A\nTO,300,B\n");
     sandbox.ok("payment draft day.csv --from bank --out draft");
     sandbox.ok("payment sign draft --from bank --out signed");
-    sandbox.ok("transfer --from bank --to test:2 --amount 1");
+    sandbox.ok("transfer --from bank --to test:2 --amount 1 --again");
     assert_eq!(sandbox.run("payment submit signed").0, 1);
     assert_eq!(balance(&sandbox), 899);
 
@@ -87,11 +87,12 @@ fn a_rejection_that_nothing_foretold_costs_only_its_row() {
     let (sandbox, net) = with_bank(&quick(1));
     // A wallet that lacks one of its orders has to search the statement.
     sandbox.ok("transfer --from test:0 --to bank --amount 1");
-    sandbox.ok("transfer --from bank --to test:0 --amount 1");
+    sandbox.ok("transfer --from bank --to test:0 --amount 1 --again");
     shell(&sandbox, "rm -rf bank/sent");
     write(&sandbox, "to,amount,reference\nTO,100,A\nTO,900,B\n");
     // Another payment goes out once the balance has been read, during the search.
-    let rival = Mutex::new(sandbox.keyturn("transfer --from bank --to test:2 --amount 200"));
+    let rival =
+        Mutex::new(sandbox.keyturn("transfer --from bank --to test:2 --amount 200 --again"));
     let race = Fault::Edit(Arc::new(move |page| {
         assert!(rival.lock().output().unwrap().status.success());
         page.into()
@@ -135,7 +136,7 @@ fn an_interrupt_says_what_is_in_doubt() {
     write_payments(&sandbox, 5);
     for (command, doubt) in [
         (PAY, "5 are in doubt"),
-        ("transfer --from bank --to test:1 --amount 1", "retry only with --reference"),
+        ("transfer --from bank --to test:1 --amount 1 --again", "retry only with --reference"),
         ("account rekey bank --without-backup --suite hybrid", "may still commit"),
     ] {
         let deaf = Relay::new(&net.network.validators[0].api, "/v1/transfers", Fault::Swallow);

@@ -37,7 +37,8 @@ fn every_command_knows_whether_an_account_is_frozen() {
     let (status, report) = sandbox.run("pay day.csv --from bank --dry-run");
     assert_eq!((status, &report["frozen"]), (1, &true.into()));
     sandbox.fails("frozen", "payment draft day.csv --from bank --out draft");
-    for command in ["transfer --from safe --to bank --amount 1", "pay day.csv --from safe"] {
+    for command in ["transfer --from safe --to bank --amount 1 --again", "pay day.csv --from safe"]
+    {
         assert!(shell(&sandbox, &format!("keyturn {command}")).contains("is frozen"), "{command}");
     }
     let load = sandbox.ok("load --rate 5 --seconds 1 --timeout 150");

@@ -36,7 +36,7 @@ pub fn with_board() -> (Sandbox, Localnet) {
 #[test]
 fn two_holders_pay_a_file_once_windows_after_its_draft_and_one_cannot() {
     let (sandbox, net) = with_board();
-    let alone = sandbox.fails("missing_key", "transfer --from bank --to test:1 --amount 1");
+    let alone = sandbox.fails("missing_key", "transfer --from bank --to test:1 --amount 1 --again");
     assert!(alone.contains("several holders"), "{alone}");
     write_payments(&sandbox, 600);
     assert_eq!(sandbox.ok("payment draft day.csv --from bank --out draft")["long"], true);
@@ -97,7 +97,7 @@ fn a_joint_account_is_opened_from_its_own_file_and_a_bad_one_is_not_written() {
     }
     let id = sandbox.ok("account new pair --threshold 2 --holder ann bank")["id"].clone();
     sandbox.ok("account open pair --from bank --amount 10");
-    let direct = sandbox.fails("missing_key", "transfer --from pair --to bank --amount 1");
+    let direct = sandbox.fails("missing_key", "transfer --from pair --to bank --amount 1 --again");
     assert!(direct.contains("several holders"), "{direct}");
     sandbox.ok("payment draft --from pair --to bank --amount 4 --reference back --out draft");
     sign(&sandbox, "bank ann");

@@ -85,7 +85,7 @@ fn an_order_of_another_copy_that_a_statement_showed_is_not_needed_from_nodes_aga
     let (sandbox, _net, pruned) = with_last_copy();
     shell(&sandbox, "cp -a bank copy");
     sandbox.ok(&format!("{} other", PAY.replace("bank", "copy")));
-    sandbox.ok("transfer --from bank --to test:1 --amount 1");
+    sandbox.ok("transfer --from bank --to test:1 --amount 1 --again");
     sandbox.ok(&format!("{PAY} fourth"));
     sandbox.ok(&format!("{PAY} fifth --node {}", pruned.url));
 }
@@ -164,7 +164,7 @@ fn a_wallet_pays_where_no_history_is_served_and_an_older_copy_of_it_does_not() {
     write_payments(&sandbox, 1300);
     sandbox.ok("transfer --from test:0 --to bank --amount 1000");
     sandbox.ok(&pruned("pay day.csv --from bank"));
-    sandbox.ok(&pruned("transfer --from bank --to test:1 --amount 1"));
+    sandbox.ok(&pruned("transfer --from bank --to test:1 --amount 1 --again"));
     shell(&sandbox, "cp -a bank copy");
     sandbox.ok("transfer --from test:0 --to bank --amount 10");
     let rent = sandbox.ok(&pruned(&pay("bank", "rent")));

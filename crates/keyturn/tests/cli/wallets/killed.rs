@@ -11,6 +11,7 @@ use crate::relay::{Fault, HISTORY, Relay};
 use crate::support::{Sandbox, at_version, height, quick, until, wait_blocks};
 
 const PAY: &str = "transfer --from bank --to test:1 --amount";
+const AGAIN: &str = "transfer --again --from bank --to test:1 --amount";
 
 /// Kills `command` once its payment has committed, and before it has the receipt.
 fn kill_during(sandbox: &Sandbox, net: &Localnet, command: &str) {
@@ -29,32 +30,16 @@ fn pruned(net: &Localnet) -> Relay {
 #[test]
 fn a_transfer_with_no_reference_is_not_repeated_while_its_outcome_is_unreported() {
     let (sandbox, net) = with_bank(&quick(1));
-    let pay = format!("{PAY} 1");
+    let pay = format!("{AGAIN} 1");
     kill_during(&sandbox, &net, &pay);
     let advice = sandbox.fails("undecided", &pay);
     let reference = &advice.split_once("--reference ").expect(&advice).1[..32];
-    sandbox.ok(&format!("{pay} --reference {reference}"));
+    sandbox.ok(&format!("{PAY} 1 --reference {reference}"));
     assert_eq!(balance(&sandbox), 999);
-    // With this option, runs that end or run side by side are each a payment.
-    let pay = format!("{pay} --again");
+    // Runs that end or run side by side are each a payment.
     std::thread::scope(|scope| (0..3).for_each(|_| drop(scope.spawn(|| sandbox.ok(&pay)))));
     sandbox.ok(&pay);
     assert_eq!(balance(&sandbox), 995);
-}
-
-#[test]
-fn a_transfer_with_no_reference_is_paid_once_though_no_note_of_it_is_left() {
-    let (sandbox, _net) = with_bank(&quick(1));
-    let pay = format!("{PAY} 1500");
-    for _ in 0..2 {
-        assert_eq!(sandbox.run(&pay).1["reason"], "insufficient_funds");
-    }
-    sandbox.ok("transfer --from test:0 --to bank --amount 3000");
-    let id = sandbox.ok(&pay)["id"].take();
-    for _ in 0..2 {
-        assert!(sandbox.fails("duplicate", &pay).contains(id.as_str().unwrap()));
-    }
-    assert_eq!(balance(&sandbox), 2500);
 }
 
 #[test]
@@ -110,7 +95,7 @@ fn kill_and_prune(version: u16) {
 #[test]
 fn a_run_that_has_sent_nothing_names_no_reference_of_its_own_to_retry_with() {
     let (sandbox, net) = with_bank(&quick(1));
-    let (pay, outage) = (format!("{PAY} 1"), Relay::new(api(&net, 0), "/v1", Fault::Hang));
+    let (pay, outage) = (format!("{AGAIN} 1"), Relay::new(api(&net, 0), "/v1", Fault::Hang));
     let in_outage = format!("{pay} --timeout 1 --node {}", outage.url);
     let message = sandbox.fails("timeout", &in_outage);
     assert!(!message.contains("--reference"), "{message}");
@@ -121,8 +106,8 @@ fn a_run_that_has_sent_nothing_names_no_reference_of_its_own_to_retry_with() {
 #[test]
 fn a_transfer_whose_report_could_not_be_written_is_not_repeated() {
     let (sandbox, _net) = with_bank(&quick(1));
-    shell(&sandbox, &format!("! keyturn {PAY} 1 >/dev/full"));
-    sandbox.fails("undecided", &format!("{PAY} 1"));
+    shell(&sandbox, &format!("! keyturn {AGAIN} 1 >/dev/full"));
+    sandbox.fails("undecided", &format!("{AGAIN} 1"));
     assert_eq!(balance(&sandbox), 999);
 }
 
@@ -131,11 +116,11 @@ fn the_machine_notes_a_transfer_that_the_wallet_cannot() {
     let (sandbox, net) = with_bank(&quick(1));
     // Unlike a lack of permission, this stops root too.
     shell(&sandbox, "touch bank/unfinished");
-    sandbox.ok(&format!("{PAY} 10"));
-    kill_during(&sandbox, &net, &format!("{PAY} 1"));
-    sandbox.fails("undecided", &format!("{PAY} 1"));
+    sandbox.ok(&format!("{AGAIN} 10"));
+    kill_during(&sandbox, &net, &format!("{AGAIN} 1"));
+    sandbox.fails("undecided", &format!("{AGAIN} 1"));
     let refusal =
-        shell(&sandbox, &format!("touch file; ! XDG_STATE_HOME=$PWD/file keyturn {PAY} 2"));
+        shell(&sandbox, &format!("touch file; ! XDG_STATE_HOME=$PWD/file keyturn {AGAIN} 2"));
     assert!(refusal.contains("needs a --reference"), "{refusal}");
     assert_eq!(balance(&sandbox), 989);
 }
@@ -143,12 +128,12 @@ fn the_machine_notes_a_transfer_that_the_wallet_cannot() {
 #[test]
 fn notes_that_cannot_be_read_are_not_taken_for_none() {
     let (sandbox, net) = with_bank(&quick(1));
-    kill_during(&sandbox, &net, &format!("{PAY} 1"));
+    kill_during(&sandbox, &net, &format!("{AGAIN} 1"));
     let as_user = match rustix::process::geteuid().is_root() {
         true => "setpriv --inh-caps=-all --bounding-set=-dac_override,-dac_read_search",
         false => "",
     };
-    let pay = format!("{as_user} keyturn {PAY} 1 || true");
+    let pay = format!("{as_user} keyturn {AGAIN} 1 || true");
     let said =
         shell(&sandbox, &format!("chmod 0 bank/unfinished; {pay}; chmod 700 bank/unfinished"));
     assert!(said.contains("needs a --reference"), "{said}");
@@ -181,14 +166,4 @@ fn a_long_file_is_not_all_sent_before_any_of_it_is_answered() {
     assert!(balance(&sandbox) > 7000);
     run.kill().unwrap();
     run.wait().unwrap();
-}
-
-#[test]
-fn a_hold_with_no_reference_is_made_again_only_once_it_has_ended_unpaid() {
-    let (sandbox, _net) = with_bank(&quick(1));
-    let hold = format!("{PAY} 5 --hold 600");
-    let id = sandbox.ok(&hold)["id"].take();
-    sandbox.fails("duplicate", &hold);
-    sandbox.run(&format!("hold decline {} --from test:1", id.as_str().unwrap()));
-    assert_eq!(sandbox.ok(&hold)["outcome"], "held");
 }

@@ -108,7 +108,8 @@ fn a_memo_is_part_of_its_payment_and_stays_text_wherever_it_shows() {
     }
     sandbox.ok("account statement bank --csv statement.csv");
     assert!(shell(&sandbox, "cat statement.csv").contains(",'=1+1,"));
-    let forged = r"keyturn transfer --from bank --to test:1 --amount 1 --memo $'x\namount 9'";
+    let forged =
+        r"keyturn transfer --from bank --to test:1 --amount 1 --again --memo $'x\namount 9'";
     assert_eq!(shell(&sandbox, forged).matches("\namount").count(), 1);
 }
 
@@ -118,8 +119,8 @@ fn nothing_of_version_5_is_signed_before_it_is_in_force() {
     let relay = Relay::new(api(&net, 0), "/v1/transfers", Fault::Swallow);
     sandbox.ok("account new till --dated");
     for command in [
-        "transfer --from bank --to test:1 --amount 1 --memo text",
-        "payment draft --from bank --to test:1 --amount 1 --memo text --out draft",
+        "transfer --from bank --to test:1 --amount 1 --again --memo text",
+        "payment draft --from bank --to test:1 --amount 1 --again --memo text --out draft",
         "account open till --from bank --amount 1",
     ] {
         let refusal = sandbox.fails("bad_input", &format!("{command} --node {}", relay.url));

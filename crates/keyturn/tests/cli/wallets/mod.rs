@@ -156,7 +156,7 @@ fn a_rekey_says_to_back_up_and_an_older_backup_says_what_it_lacks() {
         "cp -a bank old; keyturn account rekey bank --without-backup --suite hybrid",
     );
     assert!(printed.contains("back up bank now"), "{printed}");
-    let lack = sandbox.fails("missing_key", "transfer --from old --to test:1 --amount 1");
+    let lack = sandbox.fails("missing_key", "transfer --from old --to test:1 --amount 1 --again");
     assert!(lack.contains("newer than its last rekey"), "{lack}");
 }
 
@@ -186,7 +186,8 @@ fn a_hang_up_does_not_end_a_payment_under_nohup() {
     let (sandbox, net) = with_bank(&quick(1));
     let deaf = Relay::new(&net.network.validators[0].api, "/v1/transfers", Fault::Swallow);
     let mut nohup = sandbox.command("nohup");
-    let pay = "keyturn transfer --from bank --to test:1 --amount 1 --network net/network.json";
+    let pay =
+        "keyturn transfer --from bank --to test:1 --amount 1 --again --network net/network.json";
     nohup.args(format!("{pay} --json --timeout 5 --node {}", deaf.url).split(' '));
     let run = nohup.stdout(std::process::Stdio::piped()).spawn().unwrap();
     until("it is sent", || !deaf.requests("/v1/transfers").is_empty());

@@ -29,7 +29,7 @@ fn no_output_replaces_a_key_or_a_file_of_a_wallet_or_a_home() {
     let state = "cat bank/keys/* bank/account.json net/node0/config.toml net/*.json; ls bank/keys";
     let before = shell(&sandbox, state);
     for command in [
-        "transfer --from bank --to test:1 --amount 1 --receipt",
+        "transfer --from bank --to test:1 --amount 1 --again --receipt",
         "pay day.csv --from bank --results",
         "payment draft day.csv --from bank --out",
         "payment sign draft --from bank --out",

@@ -22,7 +22,7 @@ fn sign_two_rows(sandbox: &Sandbox, options: &str) {
 fn signed_rows_are_in_doubt_when_a_submission_stops() {
     let (sandbox, _net) = with_bank(&quick(1));
     sign_two_rows(&sandbox, "");
-    sandbox.ok("transfer --from bank --to test:2 --amount 800");
+    sandbox.ok("transfer --from bank --to test:2 --amount 800 --again");
     let (_, report) = sandbox.run("payment submit draft");
     assert!(report["stopped"].is_string(), "{report}");
     assert_eq!([0, 1].map(|row| &report["unpaid"][row]["outcome"]), ["unknown"; 2]);
@@ -50,7 +50,7 @@ fn submit_before_and_after_pruning(once_signed: impl Fn(&Sandbox), edit: &str) {
     let submit = "payment submit draft --results out.csv";
     sandbox.ok(submit);
     let first = shell(&sandbox, "cat out.csv").replace(",false,", ",true,");
-    sandbox.ok("transfer --from bank --to test:2 --amount 1");
+    sandbox.ok("transfer --from bank --to test:2 --amount 1 --again");
     shell(&sandbox, edit);
     let no_lists = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
     let gone = Relay::new(&no_lists.url, "/v1/transfers", Fault::Refuse(ErrorCode::Pruned));
@@ -113,7 +113,7 @@ fn pay_after_a_rehearsal(edit: &str) {
     let net = sandbox.network(&quick(1));
     shell(&rehearsal, &format!("cp -a bank day.csv out.csv {}", sandbox.path("").display()));
     sandbox.ok("account open bank --from test:0 --amount 10");
-    sandbox.ok("transfer --from bank --to test:1 --amount 1");
+    sandbox.ok("transfer --from bank --to test:1 --amount 1 --again");
     let pruned = Relay::new(api(&net, 0), "statement", Fault::Refuse(ErrorCode::Pruned));
     let (_, report) =
         sandbox.run(&format!("pay day.csv --from bank --results out.csv --node {}", pruned.url));

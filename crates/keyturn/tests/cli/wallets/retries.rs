@@ -116,7 +116,7 @@ fn a_wallet_whose_orders_are_gone_repeats_none_and_can_still_move_its_money() {
 fn a_transfer_with_no_reference_names_the_one_to_retry_with_whatever_stops_it() {
     let (sandbox, net) = with_bank(&quick(1));
     let liar = Relay::new(api(&net, 0), paths::TRANSFERS, Fault::Refuse(ErrorCode::Forged));
-    let pay = "transfer --from bank --to test:1 --amount 1";
+    let pay = "transfer --from bank --to test:1 --amount 1 --again";
     let advice = sandbox.fails("forged", &format!("{pay} --node {}", liar.url));
     let (_, reference) = advice.split_once("retry only with --reference ").expect(&advice);
     assert_eq!(sandbox.ok(&format!("{PAY} {reference}"))["reference"], reference);
@@ -140,7 +140,7 @@ fn a_paid_draft_is_found_whatever_its_unsigned_height_says() {
 #[test]
 fn a_transfer_whose_report_found_no_reader_is_not_repeated() {
     let (sandbox, _net) = with_bank(&quick(1));
-    let pay = "transfer --from bank --to test:1 --amount 1";
+    let pay = "transfer --from bank --to test:1 --amount 1 --again";
     // Unlike a pipe's, this end stays dead if another test's child inherits it for a moment.
     let (reader, writer) = std::os::unix::net::UnixStream::pair().unwrap();
     reader.shutdown(std::net::Shutdown::Both).unwrap();
@@ -156,7 +156,7 @@ fn a_late_signer_is_told_the_reference_that_a_paid_draft_had_drawn() {
     for init in before_and_from_version_4(Init { window_blocks: Some(200), ..short_window(1) }) {
         let (sandbox, net) = with_bank(&init);
         let draft = "payment draft --from bank --to test:1 --amount 1 --out draft";
-        let made = sandbox.ok(draft);
+        let made = sandbox.ok(&format!("{draft} --again"));
         sandbox.ok("payment sign draft --from bank --out signed");
         sandbox.ok("payment submit signed");
         let is_long = made["long"] == true;

@@ -107,7 +107,7 @@ fn known_limit_a_wallet_that_has_lost_its_record_pays_though_nodes_have_pruned_i
 fn a_draft_reads_archived_orders_at_once_though_a_node_is_down() {
     let (sandbox, net) = with_bank(&at_version(4, quick(1)));
     write_payments(&sandbox, 1);
-    sandbox.ok("transfer --from bank --to test:1 --amount 2");
+    sandbox.ok("transfer --from bank --to test:1 --amount 2 --again");
     let archived = Relay::new(api(&net, 0), "/sent", Fault::Refuse(ErrorCode::Pruned));
     let down = Relay::new(api(&net, 0), "/v1", Fault::Hang);
     let draft = "payment draft day.csv --from bank --out draft --timeout 9";

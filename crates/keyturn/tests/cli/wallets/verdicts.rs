@@ -216,7 +216,7 @@ fn a_short_draft_whose_blocks_are_pruned_is_not_sent_without_end() {
     sandbox.ok(&format!("{DRAFT} rent"));
     sandbox.ok("payment sign draft --from bank --out signed");
     crate::support::wait_blocks(&net, 0, 42);
-    sandbox.ok("transfer --from bank --to test:1 --amount 1");
+    sandbox.ok("transfer --from bank --to test:1 --amount 1 --again");
     sandbox.forget_anchors();
     let gone =
         Relay::new(api(&net, 0), "statement|/sent|/v1/transfers", Fault::Refuse(ErrorCode::Pruned));
@@ -228,7 +228,7 @@ fn a_short_draft_whose_blocks_are_pruned_is_not_sent_without_end() {
 #[test]
 fn a_signer_names_the_drawn_reference_of_a_draft_that_may_be_paid_and_pruned() {
     let (sandbox, net) = with_bank(&crate::support::version_4(quick(1)));
-    sandbox.ok("payment draft --from bank --to test:1 --amount 1 --out draft");
+    sandbox.ok("payment draft --from bank --to test:1 --amount 1 --again --out draft");
     sandbox.ok("payment sign draft --from bank --out signed");
     sandbox.ok("payment submit signed");
     sandbox.forget_anchors();

@@ -1,7 +1,5 @@
 //! Sends any single order, and reports its receipt.
 
-pub(super) mod implied;
-
 use anyhow::Context;
 use futures_util::FutureExt;
 use keyturn_chain::{Action, Height, Order, Outcome, Reason, Subject};
@@ -14,7 +12,7 @@ use super::interruptible;
 use super::receipt::{report_receipt, report_subject, report_without_receipt, with_end_of_hold};
 use super::unfinished::Unfinished;
 use crate::destination::Destination;
-use crate::failure::{Result, code_of, failure};
+use crate::failure::{Result, USAGE, code_of, failure};
 use crate::output::{Report, progress};
 use crate::party::Party;
 use crate::paying::{DetailOptions, warn_of_frozen};
@@ -22,8 +20,8 @@ use crate::source::Source;
 
 #[derive(Debug, clap::Args)]
 pub struct Sending {
-    /// Names this payment, so that running the command again never pays twice. With none, a wallet
-    /// pays the same amount to the same receiver only once
+    /// Names this payment, so that running the command again never pays twice. A payment
+    /// needs this or --again, unless it is from a test account
     #[arg(long, value_name = "TEXT", value_parser = ReferenceText::ordinary)]
     pub reference: Option<ReferenceText>,
     /// Draw a new reference, so that each run is another payment
@@ -41,6 +39,7 @@ impl Sending {
     pub fn run(&self, source: &Source, sender: &Party, action: Action) -> Result<Report> {
         let out = Destination::optional(self.receipt.as_deref())?;
         let named = self.reference.as_ref();
+        require_named(sender, &action, named.is_some() || self.again)?;
         let mut in_doubt = None;
         let mut work = async |light: Light| {
             let unfinished = match (sender, &action) {
@@ -59,43 +58,25 @@ impl Sending {
             let notes = unfinished.as_ref().filter(|_| named.is_none());
             // An outage must not hide the reference that finishes an earlier run.
             notes.map(Unfinished::require_none).transpose()?;
-            let is_implied = notes.is_some() && !self.again;
-            let (details, mut failures) = (self.details.details(), 0);
-            let (order, paid, running) = loop {
-                let drawn = Drawn::random();
-                let reference = match named {
-                    Some(text) => text.reference(),
-                    None if is_implied => implied::reference(&action, &details, failures),
-                    None => drawn.reference(),
-                };
-                let next = sender.next_payment(&source.roots, &light).await?;
-                let payment =
-                    Payment { reference, action: action.clone(), details: details.clone() };
-                next.require_fit(&payment).await?;
-                let running = notes.map(|it| it.begin(reference)).transpose()?;
-                in_doubt = Some(reference);
+            let (drawn, details) = (Drawn::random(), self.details.details());
+            let reference = named.map_or(drawn.reference(), ReferenceText::reference);
+            let next = sender.next_payment(&source.roots, &light).await?;
+            let payment = Payment { reference, action: action.clone(), details };
+            next.require_fit(&payment).await?;
+            let running = notes.map(|it| it.begin(reference)).transpose()?;
+            in_doubt = Some(reference);
 
-                let order = payment.order(sender.id(&source.roots)?, Height::GENESIS);
-                if named.is_none() {
+            let order = payment.order(sender.id(&source.roots)?, Height::GENESIS);
+            let paid = match named {
+                Some(text) => next.send_as(payment, text).await,
+                None => {
                     progress(format_args!("sending with --reference {reference}"));
+                    next.send_new_with(drawn, payment.action, payment.details).await
                 }
-                let paid = match named {
-                    Some(text) => next.send_as(payment, text).await,
-                    None if is_implied => next.send(payment, &[], None).await,
-                    None => next.send_new_with(drawn, payment.action, payment.details).await,
-                };
-                let earlier = if is_implied { implied::earlier(&light, &paid).await } else { None };
-                let Some(earlier) = earlier else {
-                    break (order, paid.map_err(Error::of_search)?, running);
-                };
-                notes.inspect(|it| it.end(reference));
-                in_doubt = None;
-                earlier?;
-                failures += 1;
             };
+            let paid = paid.map_err(Error::of_search)?;
             let is_finished = paid == Paid::Refused(TooOld)
                 || (named.is_some() && !matches!(paid, Paid::Refused(_)));
-            let reference = order.reference;
             let report = report_paid(&light, order, paid, out.as_ref()).await;
             let end = move || {
                 unfinished.inspect(|it| it.end(reference));
@@ -133,6 +114,17 @@ impl Sending {
             failure(&code, format_args!("{error:#}; {doubt}"))
         })
     }
+}
+
+/// Only its sender knows whether a payment repeats an equal one (journal/bugs/unnamed-transfer-paid-twice.md).
+pub fn require_named(sender: &Party, action: &Action, is_named: bool) -> Result<()> {
+    let pays = matches!(action, Action::Pay { .. } | Action::Hold { .. });
+    if is_named || !pays || matches!(sender, Party::Test(_)) {
+        return Ok(());
+    }
+    let cause = "a payment needs a --reference of your own, such as its invoice's number, so that a \
+                 repeat of the command pays nothing. With --again, each run is another payment";
+    Err(failure(USAGE, cause))
 }
 
 /// `text` as one word for any POSIX shell. A message cannot hold control characters such as a
