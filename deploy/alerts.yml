@@ -113,7 +113,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} does not prune, since too few keepers say that they keep that history"
-          description: Its disk fills. Give it an `archive`, or name in `keepers` two nodes that each keep all bodies and signatures or have an archive.
+          description: Its disk fills. Name in `keepers` two nodes that each keep all bodies and signatures or have an archive. Beside an `archive` one keeper is enough, or `archive_is_replicated`.
           runbook: docs/runbook.md#keyturnhistoryhasnokeeper
       - alert: KeyturnBusy
         expr: rate(keyturn_http_responses_total{status="429"}[2m]) > 0

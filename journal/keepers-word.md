@@ -21,8 +21,8 @@ A node with one keeper stops pruning, and raises `KeyturnHistoryHasNoKeeper`. `d
 
 ## What is left
 
-A node with an archive and no keeper prunes once it has read the epoch back from there. If the archive then loses it, or a copy was mounted in its place just during that reading, the epoch is gone.
-`known_limit_a_lone_archive_that_loses_an_epoch_costs_no_history` shows it. Two keepers that vouch from one shared archive are one copy too.
+Up to 0.4.1, a node with an archive and no keeper pruned once it has read the epoch back from there. If the archive then loses it, or a copy was mounted in its place just during that reading, the epoch is gone.
+Two keepers that vouch from one shared archive are one copy too.
 
 **No node can both prune and survive this.** To prune is to keep fewer bytes than the history has. The node knows of one other place, so afterwards that place alone has those bytes, and nothing can work them out again: a header has only their hash.
 Whatever the node checks first, the archive can lose them a moment later. Spare copies or parity within the archive go with the bucket, its account or its mount.
@@ -35,4 +35,7 @@ So all that a node can do is refuse to prune until it sees a second place. It do
 | Until a keeper or an archive in `mend_from` has it | The same for replicas that are cold, offline or within the store. `mend_from` may also name a part of the history, such as an old export. Each epoch would be read twice |
 
 Either needs a setting by which the operator accepts one copy, and a node with that setting loses just as much. Releases up to 0.4.0 refuse a setting that they do not know, so it could not be given before the upgrade.
-Neither was built, so this fix was declined, and is not impossible. The test would pass with either. The second is the one to build if the default is to change, in a release that may break its settings.
+Release 0.4.1 declined both. Release 0.5.0 has the first, with the setting `archive_is_replicated`: a replica within the store is the usual case, and the second option would need that setting for it too.
+`discard_last_copy` counts as that setting, and can be given before the upgrade. It was not made the only one, since it also silences the alert for lost signatures. A node that waits raises `KeyturnHistoryHasNoKeeper` after 15 minutes, long before its disk is full.
+
+**Test.** `a_lone_archive_that_loses_an_epoch_costs_no_history`.

@@ -60,7 +60,9 @@ def archivers(nodes: Sequence[int]) -> list[int]:
     return [node for node in nodes if node % 4 == 2]
 
 
-def history(validator: int, prune: bool, peers: list[str], keeper_api: str) -> str:
+def history(
+    validator: int, prune: bool, peers: list[str], keeper_api: str, is_old: bool = False
+) -> str:
     """The end of its `config.toml`. Of each four nodes, the third has an archive, and the fourth
     has the first two of `peers` as its keepers."""
     lines = ["[retention]"]
@@ -71,6 +73,9 @@ def history(validator: int, prune: bool, peers: list[str], keeper_api: str) -> s
         lines.insert(0, f"keepers = {json.dumps(peers[:2])}")
     if prune and validator % 4 >= 2:
         lines.append(f"body_blocks = {EPOCH_BLOCKS}")
+    if prune and archivers([validator]):
+        # Earlier releases know only the first of these.
+        lines.append(f"{'discard_last_copy' if is_old else 'archive_is_replicated'} = true")
     if not prune or validator % 4 != 3:
         lines.append("keep_certificates = true")
     return "".join(f"{line}\n" for line in lines)
@@ -250,7 +255,7 @@ class Network:
         text = config(validator, *own, [*peers, *strangers], discover)
         # Release 0.3 knows no keepers.
         keepers = [] if node in self.outdated else peers
-        text += history(validator, self._prune, keepers, self.hosts.api(0))
+        text += history(validator, self._prune, keepers, self.hosts.api(0), bool(self.outdated))
         (self.home(node) / "config.toml").write_text(text)
 
 

@@ -141,7 +141,8 @@ fn draft_genesis(init: &Init, seats: &[Seat], secrets: &[SecretKey]) -> Result<G
 
 fn config(init: &Init, index: usize, seat: &Seat) -> Config {
     let Init { keep_certificates, body_blocks, signature_blocks, .. } = *init;
-    let discard_last_copy = init.archive.is_none() && body_blocks.or(signature_blocks).is_some();
+    // Unlike `archive_is_replicated`, earlier releases know this setting.
+    let discard_last_copy = body_blocks.or(signature_blocks).is_some();
     let usual = Config::default();
     Config {
         validator: Some(ValidatorId(index as u32)),
@@ -153,6 +154,7 @@ fn config(init: &Init, index: usize, seat: &Seat) -> Config {
             body_blocks,
             signature_blocks,
             discard_last_copy,
+            ..usual.retention
         },
         ..usual
     }

@@ -84,8 +84,12 @@ pub struct Retention {
     /// disk where lattice accounts sign singly. It is off because an audit at depth `transfers` needs
     /// them: set it where another node keeps them (journal/bulks.md). [default: all]
     pub signature_blocks: Option<u64>,
-    /// With no archive, prune on one keeper's word, or on nobody's if none is named. It is off because
-    /// history can then be lost to everyone: set it on test networks (journal/keepers-word.md).
+    /// With no keeper, prune what the archive has. It is off because the node cannot see whether the
+    /// store keeps a second copy: set it once the store does (journal/keepers-word.md).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub archive_is_replicated: bool,
+    /// Prune what only the archive or one keeper has, or what nobody has if neither is named. It is off
+    /// because history can then be lost to everyone: set it on test networks (journal/keepers-word.md).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub discard_last_copy: bool,
 }

@@ -17,8 +17,9 @@ impl Config {
 
     /// What the store is to keep.
     pub(crate) fn store_retention(&self) -> keyturn_store::Retention {
-        let Retention { keep_certificates, body_blocks, signature_blocks, discard_last_copy } =
-            self.retention;
+        let Retention {
+            keep_certificates, body_blocks, signature_blocks, discard_last_copy, ..
+        } = self.retention;
         let keeper = match self.archive {
             Some(_) => Custodian::Archive,
             None if discard_last_copy => Custodian::Nobody,

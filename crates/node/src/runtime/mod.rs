@@ -74,6 +74,9 @@ fn start_and_run(home: &Home) -> Result<()> {
     store.check_home().context("the node must be able to write its home, as well as data/")?;
     damage::require_headers(&store, config.validator)?;
     store.set_keepers(config.keeper_count());
+    if config.retention.archive_is_replicated || config.retention.discard_last_copy {
+        store.rely_on_archive();
+    }
     match is_heir {
         // The record may hold what the operator has accepted for a later start.
         true => store.resume_retention(config.store_retention()),

@@ -41,6 +41,8 @@ pub(super) struct Pruning {
     released: Releases,
     /// How many keepers the operator has named.
     pub keepers: usize,
+    /// Whether the operator lets the archive be the only place that the node knows of.
+    archive_is_enough: bool,
     /// What a keeper has promised a node that has an archive too.
     promised: Releases,
     /// The epoch below which no keeper needs a certificate from this node.
@@ -58,7 +60,8 @@ impl Pruning {
 
     /// Whether an epoch takes a keeper's promise first, and then a reading from the archive.
     fn needs_both(&self) -> bool {
-        self.custodian() == Some(Custodian::Archive) && self.keepers > 0
+        self.custodian() == Some(Custodian::Archive)
+            && (self.keepers > 0 || !self.archive_is_enough)
     }
 }
 
@@ -78,6 +81,11 @@ impl ChainStore {
     pub fn set_keepers(&self, count: usize) {
         let pruning = &mut *self.0.pruning.lock();
         (pruning.keepers, pruning.certified_below) = (count, 0);
+    }
+
+    /// Lets a node with no keeper prune what only its archive has.
+    pub fn rely_on_archive(&self) {
+        self.0.pruning.lock().archive_is_enough = true;
     }
 
     /// Takes note that enough keepers had `epochs` at `seen_at`.

@@ -82,8 +82,11 @@ impl Chain {
         Self { genesis, committee, blocks }
     }
 
+    /// The word of an archive is enough for it to prune.
     pub fn open(&self, data: &Path) -> ChainStore {
-        ChainStore::open(data, &self.genesis).unwrap()
+        let store = ChainStore::open(data, &self.genesis).unwrap();
+        store.rely_on_archive();
+        store
     }
 
     pub fn header(&self, height: u64) -> &Header {

@@ -18,6 +18,7 @@ fn a_new_node_archives_the_signatures_and_certificates_that_it_fetches_late() {
     let new = follower(&sandbox, &net, "new", |config| {
         config.archive = Some(directory(&sandbox));
         (config.retention.signature_blocks, config.retention.keep_certificates) = (Some(1), true);
+        config.retention.archive_is_replicated = true;
     });
     let audit =
         format!("audit --genesis net/genesis.json --archive history --to {tip} --depth all");
@@ -77,6 +78,7 @@ fn an_epoch_with_a_lost_body_stays_on_the_disk_and_holds_up_no_other() {
     restart_with(&sandbox, &net, |config| {
         spoil(&bodies(epoch));
         (config.archive, config.retention.body_blocks) = (Some(directory(&sandbox)), Some(1));
+        config.retention.archive_is_replicated = true;
     });
     until("later epochs are pruned", || !bodies(epoch + 1).exists());
     await_status(&node, "it shows the gap", is_troubled("gaps"));
@@ -181,6 +183,7 @@ fn no_peer_prunes_what_an_archive_has_lost_unnoticed() {
     let sandbox = Sandbox::new();
     let (net, keeper, _) = beside_a_keeper(&sandbox, |config| {
         (config.archive, config.retention.body_blocks) = (Some(directory(&sandbox)), Some(1));
+        config.retention.archive_is_replicated = true;
     });
     let file =
         |folder: &str, epoch: u64| sandbox.path(&format!("{folder}/bodies/{epoch:012}.bodies"));

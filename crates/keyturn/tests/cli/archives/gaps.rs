@@ -19,6 +19,11 @@ use crate::support::version_4;
 fn with_dropped_signatures(sandbox: &Sandbox, archive: Option<Location>) -> (Localnet, Value) {
     let init = Init { archive, signature_blocks: Some(1), window_blocks: Some(40), ..quick(1) };
     let net = sandbox.network(&init);
+    if init.archive.is_some() {
+        restart_with(sandbox, &net, |Config { retention, .. }| {
+            (retention.archive_is_replicated, retention.discard_last_copy) = (true, false);
+        });
+    }
     let paid = sandbox.ok(&format!("{PAY} rent"));
     wait_blocks(&net, 0, 10);
     load_until_unsigned(sandbox, &net, &paid);
@@ -75,6 +80,7 @@ fn an_export_keeps_bodies_without_signatures_and_mends_an_archive_that_has_lost_
 
     restart_with(&sandbox, &net, |config| {
         (config.archive, config.retention.body_blocks) = (Some(directory(&sandbox)), Some(1));
+        config.retention.archive_is_replicated = true;
         config.mend_from = vec!["../../export".parse().unwrap()];
     });
     await_pruning(&node, height_of(&paid));
@@ -234,6 +240,7 @@ fn a_pruning_node_archives_the_bodies_that_it_skipped_by_a_snapshot() {
     let tip = status(&net.node(0).unwrap()).unwrap().height;
     let new = follower(&sandbox, &net, "new", |config| {
         (config.archive, config.retention.body_blocks) = (Some(directory(&sandbox)), Some(1));
+        config.retention.archive_is_replicated = true;
     });
     await_status(&new, "it has tried every epoch", |now| now.archived >= Some(tip + 50));
     await_status(&new, "it has archived and pruned what it skipped", |now| {
@@ -256,6 +263,7 @@ fn a_pruning_node_archives_skipped_bodies_that_its_peer_has_without_signatures()
     let tip = status(&net.node(0).unwrap()).unwrap().height;
     let new = follower(&sandbox, &net, "new", |config| {
         (config.archive, config.retention.body_blocks) = (Some(directory(&sandbox)), Some(1));
+        config.retention.archive_is_replicated = true;
     });
     await_status(&new, "it has every body", |now| {
         now.archived >= Some(tip) && now.earliest.bodies == Height(1)
@@ -282,6 +290,7 @@ fn a_pruning_node_archives_skipped_bodies_that_its_peer_has_only_in_its_own_arch
     });
     let new = follower(&sandbox, &net, "new", |config| {
         (config.archive, config.retention.body_blocks) = (Some(directory(&sandbox)), Some(1));
+        config.retention.archive_is_replicated = true;
     });
     await_status(&new, "it has every body", |now| {
         now.archived >= Some(tip) && now.archive_trouble.is_none()

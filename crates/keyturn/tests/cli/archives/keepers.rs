@@ -61,16 +61,18 @@ fn a_lone_keeper_that_loses_its_disk_costs_no_history() {
 }
 
 #[test]
-#[should_panic(expected = "the archive had the last copy")]
-fn known_limit_a_lone_archive_that_loses_an_epoch_costs_no_history() {
+fn a_lone_archive_that_loses_an_epoch_costs_no_history() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&pruning(1, directory(&sandbox)));
+    restart_with(&sandbox, &net, |config| config.retention.discard_last_copy = false);
     let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
     wait_blocks(&net, 0, 60);
     load_until_a_snapshot(&sandbox, &net);
     until("it has pruned, or waits for a second copy", || {
         first_body(&net) > height_of(&paid) || metric(&node, "epochs_without_keeper") > 0.0
     });
+    wait_for_many_answers(&net);
+    assert_eq!(first_body(&net), Height(1));
     objects::remove(&sandbox, "history", "bodies", height_of(&paid).0 / 10);
     let audit = format!("{AUDIT} --node {} --to {} --timeout 5", node.url(), height_of(&paid));
     assert_eq!(sandbox.run(&audit).0, 0, "the archive had the last copy");

@@ -170,10 +170,7 @@ impl Run {
         });
         match draw {
             0 | 1 => {
-                drop(self.retain(
-                    name,
-                    Retention { body_blocks, signature_blocks, ..Retention::default() },
-                ))
+                drop(self.retain(name, Retention { body_blocks, signature_blocks, ..replicated() }))
             }
             2 => {
                 // A wiped node has seen no epoch, and would take the older copy for its own.
@@ -212,7 +209,7 @@ impl Run {
     fn finish(mut self) {
         self.bring_archive_back();
         let last = height_of(self.paid.last().unwrap());
-        let pruning = Retention { body_blocks: Some(1), ..Retention::default() };
+        let pruning = Retention { body_blocks: Some(1), ..replicated() };
         for name in NODES {
             let node = self.retain(name, pruning);
             await_pruning(&node, Height(self.old_epochs * 10 - 1));
@@ -258,4 +255,8 @@ fn no_mix_of_settings_and_faults_loses_a_receipt_or_a_signature() {
         runs.into_iter().flat_map(|run| run.join().unwrap()).collect()
     });
     assert!(seeds != SEEDS || drawn == CASES.into(), "the seeds draw only {drawn:?}");
+}
+
+fn replicated() -> Retention {
+    Retention { archive_is_replicated: true, ..Retention::default() }
 }

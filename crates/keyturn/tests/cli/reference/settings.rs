@@ -42,8 +42,9 @@ fn with_links(comment: &str) -> String {
 fn the_page_has_every_setting_with_its_default() {
     let (head, config) = (["Key", "Default", "Meaning"], Config::default());
     let mut defaults = serde_json::to_value(&config).unwrap();
-    // A written file leaves these two out while they have their defaults.
+    // A written file leaves these out while they have their defaults.
     defaults["discover"] = config.discover.into();
+    defaults["retention"]["archive_is_replicated"] = config.retention.archive_is_replicated.into();
     defaults["retention"]["discard_last_copy"] = config.retention.discard_last_copy.into();
     let page = INTRODUCTION.to_owned()
         + &table(head, rows("pub struct Config {", &defaults))
