@@ -486,6 +486,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [An export with torn last headers stopped the uploader for good](torn-export-stopped-the-uploader.md)
 - [A validator that trailed the chain lost its claims](trailing-claims.md)
 - [A transaction was signed and paid after its RjctTm](transaction-settles-after-its-reject-time.md)
+- [A store's "try later" was taken for a loss](try-later-was-taken-for-a-loss.md)
 - [Two gateways both say `earlier: false` for one payment](two-gateways-both-say-not-earlier.md)
 - [A gateway calls an unknown hold `pruned` beside a full node](unknown-hold-is-called-pruned.md)
 - [A paid transaction was looked up as unpaid](transaction-was-looked-up-as-unpaid.md)

@@ -11,7 +11,7 @@ use std::{io, thread};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::errors::{ROTTEN, damaged, is_absent, most_hopeful};
+use crate::errors::{AWAY, ROTTEN, damaged, is_absent, most_hopeful};
 use crate::names::{GENESIS, NODES};
 use crate::{Location, is_cold, is_loss};
 
@@ -238,13 +238,13 @@ impl Bucket {
         let is_right = || self.get(name).map(|found| found == bytes || is_equivalent(&found));
         let mut found = is_right();
         // A store with checksums of its own tells of rot by failing for one object and not for others.
-        if found.as_ref().is_err_and(|error| !is_loss(error) && !is_cold(error)) {
+        if found.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::Other) {
             self.has(GENESIS)?;
             found = is_right();
         }
         match found {
             Ok(true) => return Ok(()),
-            Err(error) if is_cold(&error) => return Err(error),
+            Err(error) if is_cold(&error) || error.kind() == AWAY => return Err(error),
             Err(error) if is_absent(&error) => self.put(name, bytes.clone(), false)?,
             _ => {
                 tracing::warn!(name, "writing a damaged object of the archive again");

@@ -120,7 +120,7 @@ fn azure(container: &str, variables: &Variables) -> io::Result<Client> {
     Ok((Box::new(store), settings.secrets(&secrets, endpoint)))
 }
 
-/// A throttled or failed request is repeated for ten seconds. Callers have slower retries of their own.
+/// The library's own repeats, which take about a second. [`Repeats`](crate::repeats::Repeats) go on after them.
 fn retry() -> RetryConfig {
     RetryConfig { max_retries: 5, retry_timeout: Duration::from_secs(10), ..RetryConfig::default() }
 }

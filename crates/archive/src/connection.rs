@@ -17,17 +17,13 @@ use tokio::sync::Semaphore;
 use tracing::subscriber::{NoSubscriber, with_default};
 
 use crate::bucket::READ_BYTES;
-use crate::errors::{absent, cut_short, if_present};
+use crate::errors::{AWAY, absent, cut_short, if_present};
+use crate::repeats::{Failure, REFUSAL, Repeats};
 use crate::{Bucket, COLD, Location, Read, Store, Traffic, Variables};
 
 const PARALLEL_READS: usize = 64;
 /// Each request to a frozen mount keeps a thread until the mount answers.
 const MOST_FILE_THREADS: usize = 128;
-/// How the library starts to tell of a refusal. The status and the whole answer follow.
-const REFUSAL: &str = "Server returned non-2xx status code: ";
-/// Its words for a listing that was granted and did not arrive whole. It does not repeat that request.
-const BROKEN_LISTING: [&str; 2] = ["Error getting list response body", "Got invalid list response"];
-const LISTING_REPEATS: usize = 3;
 /// These come with the status 404, and say nothing of any object.
 const NO_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
 /// How S3 and Azure refuse an object in cold storage. Google's coldest class can be read at once.
@@ -44,6 +40,8 @@ pub struct Access {
     pub creates: bool,
     /// How long a directory may take over one request. A frozen mount gives no error of its own.
     pub patience: Duration,
+    /// How long a request is repeated after a failure that may pass.
+    pub repeats_for: Duration,
     pub traffic: Arc<Traffic>,
 }
 
@@ -57,6 +55,7 @@ impl Default for Access {
             requests: Semaphore::MAX_PERMITS,
             creates: false,
             patience: Duration::from_secs(60),
+            repeats_for: Duration::from_secs(30),
             traffic: Arc::default(),
         }
     }
@@ -65,7 +64,7 @@ impl Default for Access {
 impl Bucket {
     /// Sends no request. Its threads inherit the caller's priority.
     pub fn open(location: &Location, access: Access) -> io::Result<Self> {
-        let Access { variables, requests, creates, patience, traffic } = access;
+        let Access { variables, requests, creates, patience, repeats_for, traffic } = access;
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(2).max_blocking_threads(MOST_FILE_THREADS).thread_name("bucket");
         let threads = Threads(Some(builder.enable_all().build()?));
@@ -80,8 +79,9 @@ impl Bucket {
             Location::Directory(directory) => Some(directory.clone()),
             Location::Bucket { .. } => None,
         };
-        let turns = Semaphore::new(requests);
-        let connection = Connection { store, directory, patience, secrets, turns, threads };
+        let (turns, repeats) = (Semaphore::new(requests), Repeats::within(repeats_for));
+        let connection =
+            Connection { store, directory, patience, secrets, turns, repeats, threads };
         Ok(Self::over(Arc::new(connection), location.clone(), traffic))
     }
 }
@@ -92,6 +92,7 @@ struct Connection {
     patience: Duration,
     secrets: Vec<String>,
     turns: Semaphore,
+    repeats: Repeats,
     threads: Threads,
 }
 
@@ -132,7 +133,7 @@ async fn within<T>(
     tokio::time::timeout(patience, work).await.unwrap_or_else(|_| {
         let seconds = patience.as_secs_f64();
         let cause = format!("{name}: the file system has not answered for {seconds} s");
-        Err(io::Error::new(io::ErrorKind::TimedOut, cause))
+        Err(io::Error::new(AWAY, cause))
     })
 }
 
@@ -147,12 +148,14 @@ impl Connection {
         if self.directory.is_some() { within(self.patience, name, work).await } else { work.await }
     }
 
-    async fn request<T>(
+    async fn request<T, F: Future<Output = object_store::Result<T>>>(
         &self,
         name: &str,
-        request: impl Future<Output = object_store::Result<T>>,
+        request: impl Fn() -> F,
     ) -> io::Result<T> {
-        self.in_turn(name, async { request.await.map_err(|it| self.explain(name, &it)) }).await
+        let repeated =
+            async { self.repeats.of(request).await.map_err(|it| self.explain(name, &it)) };
+        self.in_turn(name, repeated).await
     }
 
     /// A store's refusal can quote the request with its credentials, so only its code or its
@@ -172,6 +175,7 @@ impl Connection {
                 return absent(name);
             }
             object_store::Error::AlreadyExists { .. } => io::ErrorKind::AlreadyExists,
+            _ if Failure::of(error).is_passing() => AWAY,
             _ => io::ErrorKind::Other,
         };
         for secret in &self.secrets {
@@ -181,7 +185,7 @@ impl Connection {
     }
 
     async fn read_start(&self, name: &str) -> io::Result<(u64, Bytes)> {
-        let read = async {
+        let read = || async {
             let found = self.store.get(&name.into()).await?;
             let size = found.meta.size;
             Ok((size, if size <= READ_BYTES { found.bytes().await? } else { Bytes::new() }))
@@ -191,12 +195,12 @@ impl Connection {
 
     async fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<(u64, Bytes)> {
         let (path, len) = (name.into(), range.end - range.start);
-        match self.request(name, self.store.get_range(&path, range.clone())).await {
+        match self.request(name, || self.store.get_range(&path, range.clone())).await {
             Ok(bytes) if bytes.len() as u64 == len => Ok((len, bytes)),
             Ok(_) => Err(cut_short(name)),
             Err(error) if error.kind() != io::ErrorKind::Other => Err(error),
             // A range that starts past the end fails as any other request does.
-            Err(error) => match self.request(name, self.store.head(&path)).await {
+            Err(error) => match self.request(name, || self.store.head(&path)).await {
                 Ok(found) if found.size < range.end => Err(cut_short(name)),
                 _ => Err(error),
             },
@@ -206,27 +210,18 @@ impl Connection {
     /// The library's listing of a directory leaves out a file that it cannot look at.
     async fn list_directory(&self, folder: &str, path: PathBuf) -> io::Result<Vec<String>> {
         let list = move || {
-            let entries = if_present(fs::read_dir(path))?.into_iter().flatten();
+            let entries = if_present(fs::read_dir(&path))?.into_iter().flatten();
             entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
         };
         let fails = |error| io::Error::other(format!("{folder}/: the store fails: {error}"));
-        self.in_turn(folder, async { on_a_thread(list).await.map_err(fails) }).await
+        let repeated = self.repeats.of(|| on_a_thread(list.clone()));
+        self.in_turn(folder, async { repeated.await.map_err(fails) }).await
     }
 
     /// The library follows the pages of a long listing.
     async fn list_bucket(&self, folder: &str) -> io::Result<Vec<String>> {
         let path = Path::from(folder);
-        let once = || self.store.list_with_delimiter(Some(&path));
-        let list = async {
-            for _ in 0..LISTING_REPEATS {
-                match once().await {
-                    Err(error)
-                        if BROKEN_LISTING.iter().any(|it| error.to_string().contains(it)) => {}
-                    listed => return listed,
-                }
-            }
-            once().await
-        };
+        let list = || self.store.list_with_delimiter(Some(&path));
         let ListResult { objects, common_prefixes, .. } = self.request(folder, list).await?;
         let paths = objects.into_iter().map(|it| it.location).chain(common_prefixes);
         // A web console makes a folder as an empty object that has the folder's own name.
@@ -246,7 +241,8 @@ impl Store for Connection {
     }
 
     fn has(&self, name: &str) -> io::Result<bool> {
-        let found = self.threads.block_on(self.request(name, self.store.head(&name.into())));
+        let path = name.into();
+        let found = self.threads.block_on(self.request(name, || self.store.head(&path)));
         Ok(if_present(found)?.is_some())
     }
 
@@ -260,7 +256,7 @@ impl Store for Connection {
     fn put(&self, name: &str, bytes: Bytes, replaces: bool) -> io::Result<()> {
         let path = name.into();
         let put = |mode: PutMode| {
-            let put = self.store.put_opts(&path, bytes.clone().into(), mode.into());
+            let put = || self.store.put_opts(&path, bytes.clone().into(), mode.clone().into());
             self.threads.block_on(self.request(name, put)).map(drop)
         };
         if replaces {

@@ -9,6 +9,9 @@ pub const COLD: io::ErrorKind = io::ErrorKind::ResourceBusy;
 /// The kind of the error for an object that the store keeps failing to give, while it answers for others.
 pub(crate) const ROTTEN: io::ErrorKind = io::ErrorKind::NotSeekable;
 
+/// The kind of the error for a store that says "try later", or that does not answer to the end.
+pub(crate) const AWAY: io::ErrorKind = io::ErrorKind::TimedOut;
+
 /// Whether an object is absent or is not what was written.
 pub fn is_loss(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};

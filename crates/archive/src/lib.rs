@@ -26,6 +26,7 @@ mod old_layout;
 mod part;
 mod patient;
 mod references;
+mod repeats;
 mod restore;
 mod series;
 mod supply;

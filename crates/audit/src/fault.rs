@@ -3,6 +3,8 @@
 use std::fmt::Display;
 use std::io;
 
+use keyturn_api::ErrorCode;
+use keyturn_archive::{is_cold, is_loss};
 use keyturn_chain::{Height, Rejection};
 use serde::{Deserialize, Serialize};
 
@@ -11,9 +13,12 @@ use crate::Failure;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 pub enum Problem {
-    /// The source lacks the data, or could not be read. That says nothing against the block.
+    /// The source lacks the data. That says nothing against the block.
     #[error("missing data")]
     Missing,
+    /// The source may have the data, and has not given it for now.
+    #[error("the source is unavailable")]
+    Unavailable,
     #[error("bad data")]
     Bad,
     /// The data is of a format or protocol version that this build does not know.
@@ -66,7 +71,8 @@ impl From<io::Error> for Fault {
         let problem = match error.kind() {
             io::ErrorKind::InvalidData | io::ErrorKind::InvalidInput => Problem::Bad,
             io::ErrorKind::Unsupported => Problem::Unsupported,
-            _ => Problem::Missing,
+            _ if is_loss(&error) || is_cold(&error) => Problem::Missing,
+            _ => Problem::Unavailable,
         };
         Self { problem, cause: error.to_string() }
     }
@@ -76,7 +82,10 @@ impl From<keyturn_client::Error> for Fault {
     fn from(error: keyturn_client::Error) -> Self {
         match error {
             keyturn_client::Error::BadAnswer { .. } => Self::bad(error),
-            _ => Self::missing(error),
+            _ if error.is_pruned() || error.api_code() == Some(ErrorCode::NotFound) => {
+                Self::missing(error)
+            }
+            _ => Self { problem: Problem::Unavailable, cause: error.to_string() },
         }
     }
 }

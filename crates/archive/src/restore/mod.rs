@@ -5,6 +5,7 @@ mod headers;
 mod mending;
 mod snapshots;
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::io;
 
@@ -17,6 +18,7 @@ use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use self::snapshots::{forget_damaged_snapshots, take_snapshot};
 use crate::checks::{Certifier, verified_body};
+use crate::errors::ROTTEN;
 use crate::{Archive, Bucket, Catalog, Kind, RunId, is_cold, is_loss};
 
 pub struct Restorer<'a> {
@@ -29,6 +31,8 @@ pub struct Restorer<'a> {
     /// The committees' numbers in the archive's handovers that were read, by epoch.
     numbers: BTreeMap<u64, u32>,
     progress: &'a dyn Fn(String),
+    /// Why the store first failed to give a part that it lists.
+    unread: OnceCell<String>,
 }
 
 /// For a read that is made so that the store notices any damage.
@@ -64,7 +68,8 @@ impl<'a> Restorer<'a> {
             })?;
         }
         let (archive, schedule) = (Catalog::read(copies, genesis)?, Schedule::new(genesis)?);
-        Ok(Self { archive, salvage, genesis, schedule, numbers: BTreeMap::new(), progress })
+        let (numbers, unread) = Default::default();
+        Ok(Self { archive, salvage, genesis, schedule, numbers, progress, unread })
     }
 
     /// As [`Catalog::follow`].
@@ -98,7 +103,14 @@ impl<'a> Restorer<'a> {
                 .with_context(|| format!("cannot take {piece}"))?;
             restoration.finish(piece, cause, &look(store));
         }
-        restoration.end(&look(store)).map_err(Error::msg)
+        let restored = restoration.end(&look(store)).map_err(Error::msg)?;
+        match self.unread.get() {
+            None => Ok(restored),
+            Some(cause) => Err(anyhow!(
+                "the node can start, but lacks history that the archive lists and does not give: \
+                 {cause}. Run this again, or name another copy too"
+            )),
+        }
     }
 
     /// Returns why the archive could not give some of it. It fails if a store is out of reach.
@@ -205,6 +217,9 @@ impl<'a> Restorer<'a> {
                 Err(error) if is_loss(&error) || is_cold(&error) => {
                     if cause.is_none() {
                         (self.progress)(format!("without a part of block {height}: {error}"));
+                    }
+                    if error.kind() == ROTTEN {
+                        self.unread.get_or_init(|| error.to_string());
                     }
                     cause = cause.or(Some(error));
                 }

@@ -1,11 +1,11 @@
 //! What the clients of the three clouds send and conclude, against a mock on loopback.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
-use std::{io, thread};
+use std::{io, iter, thread};
 
 use keyturn_archive::{Access, Archive, Bucket, Catalog, Kind, checked, is_cold, is_loss};
 
@@ -43,10 +43,15 @@ fn refusal(status: u16, code: &str) -> (u16, String) {
     (status, format!("<Error><Code>{code}</Code></Error>"))
 }
 
+/// As a node does.
 fn open(scheme: &str, variables: &[(&str, &str)]) -> io::Result<Archive> {
+    open_with(Access { repeats_for: Duration::ZERO, ..Access::default() }, scheme, variables)
+}
+
+fn open_with(access: Access, scheme: &str, variables: &[(&str, &str)]) -> io::Result<Archive> {
     let variables = variables.iter().map(|&(name, value)| (name.into(), value.into())).collect();
     let location = format!("{scheme}://history/main").parse().unwrap();
-    let access = Access { variables, requests: 4, ..Access::default() };
+    let access = Access { variables, requests: 4, ..access };
     Ok(Archive::new(Bucket::open(&location, access)?, &genesis()))
 }
 
@@ -346,6 +351,68 @@ fn a_store_that_falls_silent_before_or_within_its_answer_fails_with_no_loss() {
             });
         }
     });
+}
+
+/// A store with the genesis, of which `spoil` may answer each request by its number.
+fn serve_genesis(spoil: impl Fn(usize, &mut TcpStream, &[u8]) -> bool + Send + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        let body = serde_json::to_string(&genesis()).unwrap();
+        let head = format!("HTTP/1.1 200 -\r\nconnection: close\r\ncontent-length: {}", body.len());
+        let answer = format!("{head}\r\n\r\n{body}").into_bytes();
+        for (number, mut client) in listener.incoming().flatten().enumerate() {
+            head_of(&mut BufReader::new(&client));
+            if !spoil(number, &mut client, &answer) {
+                client.write_all(&answer).unwrap();
+            }
+        }
+    });
+    url
+}
+
+#[test]
+fn a_command_outlasts_a_store_that_throttles_fails_breaks_off_or_trickles() {
+    let refusing = |status: u16| {
+        // The library gives up after six.
+        serve_genesis(move |number, client, _| {
+            number < 14
+                && write!(client, "HTTP/1.1 {status} -\r\nconnection: close\r\n\r\n").is_ok()
+        })
+    };
+    let slow = |seconds: usize| {
+        serve_genesis(move |number, client, answer| {
+            let (start, rest) = answer.split_at(100);
+            let mut pieces = iter::once(start).chain(rest.chunks(1).take(seconds));
+            while number == 0 && pieces.next().is_some_and(|it| client.write_all(it).is_ok()) {
+                thread::sleep(Duration::from_secs(1));
+            }
+            assert!(number > 0 || pieces.count() > 0 || seconds < 30, "the trickle was read on");
+            number == 0
+        })
+    };
+    thread::scope(|scope| {
+        for url in [refusing(503), refusing(429), refusing(500), slow(11), slow(90)] {
+            scope.spawn(move || {
+                let archive = open_with(Access::default(), "s3", &settings("s3", &url).concat());
+                assert_eq!(archive.unwrap().claimed_network().unwrap(), Some(genesis().hash()));
+            });
+        }
+    });
+}
+
+#[test]
+fn an_object_that_a_store_throttles_is_not_written_over() {
+    let (writes, written) = mpsc::channel();
+    let url = serve(move |head| match head {
+        _ if is_listing(head) => listing(&[]),
+        _ if head.starts_with("put") => (200, format!("{:?}", writes.send(()))),
+        _ if head.contains("parts") => refusal(503, "SlowDown"),
+        _ => refusal(404, "NoSuchKey"),
+    });
+    let error = write_a_part(&open("s3", &settings("s3", &url).concat()).unwrap()).unwrap_err();
+    assert!(!is_loss(&error) && error.to_string().contains("SlowDown"), "{error}");
+    assert_eq!(written.try_iter().count(), 0);
 }
 
 #[test]

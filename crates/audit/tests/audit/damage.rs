@@ -3,7 +3,7 @@ use std::os::unix::fs::FileExt;
 
 use keyturn_archive::{Archive, Kind, Location, checked};
 use keyturn_audit::Depth::{Certificates, Seals, Transfers};
-use keyturn_audit::Problem::{Bad, Missing};
+use keyturn_audit::Problem::{Bad, Missing, Unavailable};
 use keyturn_audit::{ArchiveSource, Options, audit};
 use keyturn_chain::{Checkpoint, Genesis, encode};
 
@@ -192,7 +192,7 @@ fn later_headers_that_cannot_be_looked_at_do_not_shorten_a_passing_audit() {
             let later = archive.dir.path().join(name);
             fs::create_dir_all(later.parent().unwrap()).unwrap();
             std::os::unix::fs::symlink(&later, &later).unwrap();
-            assert_eq!(archive.verdict(Seals), Some((Missing, first_bad)));
+            assert_eq!(archive.verdict(Seals), Some((Unavailable, first_bad)));
         }
     }
 }

@@ -166,7 +166,7 @@ fn the_timeout_runs_out_once_and_not_for_each_epoch() {
         let mut command = sandbox.keyturn(&format!("{AUDIT} --node {} --timeout 1", relay.url));
         let output = command.env("RAYON_NUM_THREADS", "1").output().unwrap();
         let report = serde_json::from_slice(&output.stdout).unwrap();
-        assert_eq!(verdict((output.status.code().unwrap(), report)), json!(["missing", 1]));
+        assert_eq!(verdict((output.status.code().unwrap(), report)), json!(["unavailable", 1]));
         relay.requests(paths::RUNS).len()
     };
     assert_eq!(audit(Fault::Hang), 1);

@@ -216,6 +216,8 @@ impl Workshop {
         let access = Access {
             requests: Descriptors::of_this_process().archive_requests,
             creates: matches!(mark, Mark::Drawn(_)),
+            // The reconciler repeats a failed job, and a client a look-up that got `busy`.
+            repeats_for: Duration::ZERO,
             traffic: self.state.traffic.clone(),
             ..Access::default()
         };

@@ -177,6 +177,21 @@ fn a_body_that_the_store_cannot_give_keeps_no_later_one_out() {
 }
 
 #[test]
+fn old_bodies_that_the_store_does_not_give_fail_a_restore_and_are_not_called_missing() {
+    let sandbox = Sandbox::new();
+    let (net, _) = with_an_archived_snapshot(&sandbox);
+    let path = object(&sandbox, "history", "bodies", 0);
+    let bytes = fs::read(&path).unwrap();
+    new_follower(&sandbox, &net);
+    make_unreadable(&path);
+    let said = sandbox.fails("bad_input", RESTORE);
+    assert!(said.contains("lists and does not give"), "{said}");
+    assert_eq!(sandbox.run(&format!("{AUDIT} --archive history")).1["problem"], "unavailable");
+    fs::remove_file(&path).and_then(|()| fs::write(&path, bytes)).unwrap();
+    assert_eq!(sandbox.ok(RESTORE)["bodies_from"], 1);
+}
+
+#[test]
 fn a_later_snapshot_makes_up_for_lost_genesis_accounts() {
     let sandbox = Sandbox::new();
     let (net, _) = with_an_archived_snapshot(&sandbox);
