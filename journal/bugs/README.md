@@ -66,6 +66,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [In an archive with two histories, the chosen one failed on the other's handover](handover-of-the-other-history.md)
 - [Python called a paid hold held if one node had pruned it](look-up-called-a-pruned-hold-held.md)
 - [One caller could make a gateway take 19 GB](one-caller-filled-a-gateways-memory.md)
+- [Three seconds of failed reads left a gap until the next restart](passing-read-error-left-a-gap.md)
 - [One flipped bit in Python's index let a dated retry pay twice](python-index-hid-a-flipped-bit.md)
 - [A gateway that was stopped in an outage lost references that it had read](gateway-lost-its-index-in-an-outage.md)
 - [One node that was down failed a dated payment](dead-node-failed-a-dated-payment.md)

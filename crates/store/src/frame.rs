@@ -10,6 +10,8 @@ use fs_err::os::unix::fs::FileExt;
 use keyturn_chain::{FORMAT_VERSION, Rejection, encode};
 use keyturn_crypto::Hash;
 
+use crate::rereading::patiently;
+
 const MAGIC: [u8; 8] = *b"keyturn\n";
 
 /// The error for bytes that are not what was written, or not what this build writes.
@@ -24,14 +26,14 @@ pub(crate) fn is_damage(error: &io::Error) -> bool {
 }
 
 pub(crate) trait ReadStored {
-    /// Fills `bytes`. A read that fails twice counts as damage, which is how a bad sector shows, and any
+    /// Fills `bytes`. A read that keeps failing counts as damage, which is how a bad sector shows, and any
     /// rot on a file system with checksums.
     fn read_stored(&self, bytes: &mut [u8], offset: u64) -> io::Result<()>;
 }
 
 impl ReadStored for fs_err::File {
     fn read_stored(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
-        match self.read_exact_at(bytes, offset).or_else(|_| self.read_exact_at(bytes, offset)) {
+        match patiently(self.path(), || self.read_exact_at(bytes, offset)) {
             Err(error) if !is_damage(&error) => {
                 Err(io::Error::new(io::ErrorKind::InvalidData, error))
             }

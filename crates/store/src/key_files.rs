@@ -14,6 +14,7 @@ use crate::durable;
 use crate::frame::{Preamble, is_damage};
 use crate::key_needs::KeyNeeds;
 use crate::layout::Folder;
+use crate::rereading::patiently;
 
 const START: u64 = Preamble::BYTES as u64;
 
@@ -83,7 +84,8 @@ impl KeyDisk for KeyFiles {
     }
 
     fn read_at(&self, file: u32, bytes: &mut [u8], offset: u32) -> io::Result<()> {
-        self.file(file)?.read_exact_at(bytes, START + u64::from(offset))
+        let file = self.file(file)?;
+        patiently(file.path(), || file.read_exact_at(bytes, START + u64::from(offset)))
     }
 
     fn sync(&self, file: u32) -> io::Result<()> {

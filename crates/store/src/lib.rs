@@ -20,6 +20,7 @@ mod opening;
 mod probe;
 mod record;
 mod references;
+mod rereading;
 mod reserve;
 mod room;
 mod small_files;

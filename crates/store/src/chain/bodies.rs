@@ -5,6 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use keyturn_chain::{Body, Epochs, Height, Witnesses};
 use keyturn_crypto::Hash;
@@ -13,6 +14,7 @@ use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 
 use super::cached::Cached;
+use super::doubted::Doubted;
 use super::unsigned::{TELLING_BYTES, Unsigned};
 use crate::file_set::FileSet;
 use crate::frame::{Preamble, is_damage};
@@ -41,6 +43,7 @@ pub(crate) struct Bodies {
     whole: Mutex<WholeEpochs>,
     /// The heights that were found damaged. A start reads only those again.
     suspects: Mutex<ValueFile<BTreeSet<u64>>>,
+    doubted: Mutex<Doubted>,
     cached: Mutex<Cached>,
     staging: Mutex<Option<Staging<Body>>>,
 }
@@ -93,7 +96,7 @@ impl Bodies {
         orphans.remove(0..tip.next().0);
         held.remove(tip.next().0..u64::MAX);
         let (synced, whole) = (Mutex::new(held.clone()), Mutex::new(whole));
-        let (cached, staging) = Default::default();
+        let (doubted, cached, staging) = Default::default();
         Ok(Self {
             epochs,
             files,
@@ -103,6 +106,7 @@ impl Bodies {
             unsigned,
             whole,
             suspects: suspects.into(),
+            doubted,
             cached,
             staging,
         })
@@ -123,6 +127,29 @@ impl Bodies {
                 }
             }
         }
+        Ok(())
+    }
+
+    /// Holds again each body that was found damaged and now reads whole, if a try is due at `now`.
+    pub fn read_again(
+        &self,
+        now: Instant,
+        is_own: impl Fn(Height, &Body) -> bool,
+    ) -> io::Result<()> {
+        let due = self.doubted.lock().due(now);
+        if due.is_empty() {
+            return Ok(());
+        }
+        for height in without(due, self.held().iter()).into_iter().flatten().map(Height) {
+            let read = self.files.require(self.epochs.of(height), height.0);
+            if read.and_then(|place| place.value()).is_ok_and(|body| is_own(height, &body)) {
+                tracing::info!(%height, "a body that was found damaged reads whole again");
+                self.held.write().insert(height.0..height.next().0);
+            }
+        }
+        self.take_back(is_own)?;
+        let (held, doubted) = (self.held(), &mut self.doubted.lock().heights);
+        *doubted = without(doubted.clone(), held.iter());
         Ok(())
     }
 
@@ -225,6 +252,9 @@ impl Bodies {
             // The lock keeps out a body that is added between the look and the removal.
             let mut held = self.held.write();
             if other == height.0 || self.files.place(epoch, other)?.is_none() {
+                if held.contains(&other) {
+                    self.doubted.lock().add(other);
+                }
                 held.remove(other..other + 1);
                 synced.remove(other..other + 1);
             }
@@ -376,6 +406,7 @@ impl Bodies {
             self.held.write().remove(self.heights_of(epoch));
             synced.remove(self.heights_of(epoch));
             drop(synced);
+            self.doubted.lock().heights.remove(self.heights_of(epoch));
             self.files.remove(epoch)?;
             self.unsigned.set(self.heights_of(epoch), false);
         }

@@ -3,6 +3,7 @@
 mod anchor;
 mod bodies;
 mod cached;
+mod doubted;
 mod fence;
 mod gap;
 mod giving_up;
@@ -210,11 +211,13 @@ impl ChainStore {
             _lock,
         }));
         store.take_snapshots_back()?;
-        store.0.bodies.take_back(|height, body| {
-            store.header(height).ok().flatten().is_some_and(|it| body.contents().check(&it).is_ok())
-        })?;
+        store.0.bodies.take_back(|height, body| store.is_own(height, body))?;
         store.sync()?;
         Ok(store)
+    }
+
+    fn is_own(&self, height: Height, body: &Body) -> bool {
+        self.header(height).ok().flatten().is_some_and(|it| body.contents().check(&it).is_ok())
     }
 
     /// Only those that a start would load, and the genesis accounts, are worth reading through.

@@ -275,6 +275,7 @@ impl ChainStore {
         bodies.remove(&(&due.bodies & &released), take_release)?;
         index.prune(epochs.start(self.first_kept_epoch(retention.body_blocks)), &bodies.held())?;
         self.read_back_some();
+        bodies.read_again(Instant::now(), |height, body| self.is_own(height, body))?;
         self.scrub(Instant::now());
         let is_pruning =
             self.0.signatures.advance(bodies, &due.signatures, &released, take_release)?;

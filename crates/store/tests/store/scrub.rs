@@ -102,3 +102,21 @@ fn damage_to_any_byte_but_the_newest_handovers_own_stops_no_start() {
         assert_eq!(chain.open(data.path()).handover(1).unwrap().as_ref(), Some(&good[0]));
     }
 }
+
+#[test]
+fn a_body_that_reads_whole_again_is_held_again_with_no_restart() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(55));
+    let mut store = chain.open(data.path());
+    chain.commit(&mut store, 55);
+    let path = data.path().join("bodies/000000000001.bodies");
+    let is_held_later = || {
+        std::thread::sleep(Duration::from_secs(2));
+        maintain(&store, Retention::default());
+        store.stock().bodies.contains(&10)
+    };
+    flip(&path, 100);
+    assert!(store.body_bytes(Height(10)).is_err() && !is_held_later());
+    flip(&path, 100);
+    assert!((0..10).any(|_| is_held_later()));
+    assert!(store.body_bytes(Height(10)).unwrap().is_some());
+}
