@@ -9,4 +9,6 @@ A number after the amount in a file with commas needs `--expect-total`, unless `
 
 **Cost.** Files with a harmless title, or with plain invoice numbers right after the amount, need an option. Their references stay the same.
 
-**Tests.** `a_title_stops_the_file_until_it_is_ignored`, `a_number_beside_the_amount_needs_the_expected_total`.
+**Since 0.5.0** only a title with a digit or a currency stops a file. Nearly every export has a title, so users learnt to give the option always, and it then guarded nothing.
+
+**Tests.** `a_title_with_a_digit_or_a_currency_stops_the_file_until_it_is_ignored`, `a_number_beside_the_amount_needs_the_expected_total`.

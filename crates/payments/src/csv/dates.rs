@@ -12,7 +12,7 @@ const DAYS: [&str; 15] = [
 const CLOCKS: [&str; 4] = ["%H:%M", "%H:%M:%S%.f", "%I:%M %p", "%I:%M:%S %p"];
 
 /// The latest moment at which `cell` can be read to begin, since countries differ on the order of
-/// day, month and year. A cell with no offset is in `zone`.
+/// day, month and year. Those that write dots never put the month first. A cell with no offset is in `zone`.
 pub fn latest_start(cell: &str, zone: &TimeZone) -> Option<Timestamp> {
     if let Ok(exact) = cell.parse() {
         return Some(exact);
@@ -29,6 +29,10 @@ pub fn latest_start(cell: &str, zone: &TimeZone) -> Option<Timestamp> {
 
 fn latest_day(text: &str) -> Option<civil::Date> {
     let parts = Vec::from_iter(text.split([' ', '-', '/', '.', ',']).filter(|it| !it.is_empty()));
+    let has_dots = parts.join(".") == text.replace(' ', "").trim_end_matches(['.', ',']);
+    let fits = |form: &&str| {
+        !has_dots || form.starts_with("%d") || !form.contains("%m") || form.starts_with("%Y")
+    };
     let text = (parts.len() == 3).then(|| parts.join(" "))?;
     let read = |form: &str| {
         let day = civil::Date::strptime(form, &text).ok()?;
@@ -37,7 +41,7 @@ fn latest_day(text: &str) -> Option<civil::Date> {
             false => is_whole(day.year()).then_some(day),
         }
     };
-    DAYS.into_iter().filter_map(read).max()
+    DAYS.into_iter().filter(fits).filter_map(read).max()
 }
 
 fn time_of_day(text: &str) -> Option<civil::Time> {

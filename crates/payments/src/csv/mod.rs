@@ -8,6 +8,7 @@ mod spreadsheet;
 pub mod table;
 #[cfg(test)]
 mod tests;
+mod titles;
 
 pub use payments::Reader;
 pub use results::write_results;

@@ -9,7 +9,7 @@ use keyturn_client::ReferenceText;
 use keyturn_files::{FileError, files};
 
 use super::columns::{Column, REQUIRED, option_to_ignore};
-use super::{dates, results, spreadsheet, table};
+use super::{dates, results, spreadsheet, table, titles};
 use crate::payroll::FORMER_SEPARATOR;
 use crate::{Created, Error, Expected, Payroll, Result, Row};
 
@@ -46,10 +46,12 @@ impl Reader {
         let required = table::Columns { required: &REQUIRED, quantity: Some("amount") };
         let table = table::Table::new(&text, required)?;
         let columns = Column::all_of(&table.header, &self.ignored)?;
-        if let Some((line, title)) = table.first_title().filter(|_| !self.ignores_titles) {
+        let telling = table.titles().find(|(_, title)| titles::has_digit_or_currency(title));
+        if let Some((line, title)) = telling.filter(|_| !self.ignores_titles) {
             return Err(Error::bad_input(format_args!(
-                "line {line}: \"{title:.80}\" stands above the header. Every row is paid now, in the \
-                 account's own unit. If nothing above the header says otherwise, give --ignore-titles"
+                "line {line}: \"{title:.80}\" stands above the header, and has a digit or a currency. \
+                 Every row is paid now, in the account's own unit. If nothing above the header says \
+                 otherwise, give --ignore-titles"
             )));
         }
         let is_results = columns.contains(&Column::Outcome);

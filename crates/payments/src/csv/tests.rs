@@ -59,11 +59,12 @@ fn a_column_that_is_not_understood_stops_the_file_until_it_is_ignored() {
 #[test]
 fn a_date_passes_only_if_every_reading_of_it_has_come() {
     let past = "2027-03-09|20201215|15 Dec 2020|December 15, 2020|15-DEC-20|12/15/2020 0:00|1.2.2027|\
+                04.01.2027|4. 1. 2027|09.03.2027 07:59|28.01.15|04.01.27|2020.01.02|\
                 15.01.26|2027-03-09 07:59:00|2020-12-31T10:00:00-05:00|1/2/2020 1:00:00 PM|2020/1/2|";
     for day in past.split('|') {
         assert_eq!(total(&reader(), &with("Due Date", day)), Ok(5), "{day}");
     }
-    let ahead = "2027-03-10|15 Jan 2028|15.01.28|28.01.15|31.12.99|1/4/2027|4/1/2027|20280115|\
+    let ahead = "2027-03-10|15 Jan 2028|15.01.28|01.04.2027|28-01-15|4.1/2027|2027.04.01|31.12.99|1/4/2027|4/1/2027|20280115|\
                  2027-03-09 08:01|9 Mar 2027 7:00 PM|2027-03-09T00:00Z";
     ahead.split('|').for_each(|day| assert_refused(&with("date", day), "every row is paid now"));
     let unread =
@@ -72,14 +73,25 @@ fn a_date_passes_only_if_every_reading_of_it_has_come() {
 }
 
 #[test]
-fn a_title_stops_the_file_until_it_is_ignored() {
+fn a_title_with_a_digit_or_a_currency_stops_the_file_until_it_is_ignored() {
     let sure = Reader { ignores_titles: true, ..reader() };
-    for title in ["Execution date,2099-12-31,", "Currency: JPY", "# draft"] {
-        let text = format!(",,\n{title}\nto,amount,reference\n@,5,A\n");
+    for title in [
+        "Execution date,2099-12-31,",
+        "Currency: JPY",
+        "in Euros",
+        "Beträge in €",
+        "ALL",
+        "usd",
+        "٢٠٩٩",
+    ] {
+        let text = format!("Payroll,,\n{title}\nto,amount,reference\n@,5,A\n");
         assert_refused(&text, &format!("line 2: \"{title}\" stands above the header"));
         assert_eq!(total(&sure, &text), Ok(5));
     }
-    assert_eq!(total(&reader(), "sep=;\n;;\nto;amount;reference\n@;5;A\n"), Ok(5));
+    for title in ["sep=;\n;;", "Payroll;;", "Wages of all staff\nPrepared by Ann\n", "Löhne März"]
+    {
+        assert_eq!(total(&reader(), &format!("{title}\nto;amount;reference\n@;5;A\n")), Ok(5));
+    }
 }
 
 #[test]

@@ -43,12 +43,10 @@ impl<'a> Table<'a> {
         self.data().map(row).collect()
     }
 
-    /// The line and text of the first row above the header, but for one that only names the delimiter.
-    pub fn first_title(&self) -> Option<(u64, &'a str)> {
-        let hint = format!("sep={}", char::from(self.delimiter));
+    /// The line and text of each row above the header.
+    pub fn titles(&self) -> impl Iterator<Item = (u64, &'a str)> {
         let titles = records(self.text, self.delimiter).take(self.titles).flatten();
-        let mut titles = titles.map(|it| (it.line, it.raw.trim_end_matches('\n')));
-        titles.find(|(_, text)| !text.trim_matches('"').eq_ignore_ascii_case(&hint))
+        titles.map(|it| (it.line, it.raw.trim_end_matches('\n')))
     }
 
     fn data(&self) -> impl Iterator<Item = Result<RawRow<'a>>> + use<'a> {
