@@ -17,10 +17,13 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples: []
-  - name: programs that keep restarting, beside one that is upgraded and rolled back
+  - name: programs that keep restarting, beside one that is upgraded and rolled back, and one that misses scrapes
     interval: 5s
     input_series:
       - {series: 'up{job="keyturn", instance="slow"}', values: 1 0 0 1 0 1 0 0 1 0 1 0 0}
+      - {series: 'keyturn_start_time_seconds{job="keyturn", instance="slow"}', values: 0 stale _ 15 stale 25 stale _ 40 stale 50 stale _}
+      - {series: 'up{job="keyturn", instance="busy"}', values: 1 0 1 0 1 0 1 0 1 0 1 1 1}
+      - {series: 'keyturn_start_time_seconds{job="keyturn", instance="busy"}', values: 7 stale 7 stale 7 stale 7 stale 7 stale 7 7 7}
       - {series: 'keyturn_start_time_seconds{job="keyturn", instance="quick"}', values: 0+5x12}
       - {series: 'keyturn_signer_start_time_seconds{job="keyturn-signer", instance="signer"}', values: 0+5x12}
       - {series: 'keyturn_gateway_start_time_seconds{job="keyturn-gateway", instance="gateway"}', values: 0+5x12}

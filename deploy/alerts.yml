@@ -13,9 +13,7 @@ groups:
           runbook: docs/runbook.md#keyturnnodedown
       - alert: KeyturnCrashLoop
         # Each start answers a few scrapes, which begins the time of every other rule anew.
-        expr: >-
-          changes({__name__=~"keyturn(_signer|_gateway)?_start_time_seconds"}[10m]) >= 4
-          or resets(up{job=~"keyturn(-signer|-gateway)?"}[10m]) >= 4
+        expr: changes({__name__=~"keyturn(_signer|_gateway)?_start_time_seconds"}[10m]) >= 4
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} keeps restarting"
