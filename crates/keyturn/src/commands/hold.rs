@@ -32,7 +32,9 @@ pub enum Command {
     },
 }
 
+// The ledger drops the end of a hold that has a memo.
 #[derive(Debug, clap::Args)]
+#[command(mut_arg("memo", |it| it.hide(true)))]
 pub struct End {
     /// The `id` that `transfer --hold` gave
     id: TransferId,

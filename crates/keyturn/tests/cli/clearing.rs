@@ -118,3 +118,12 @@ fn the_acceptance_of_one_hold_does_not_pass_for_that_of_a_later_one_with_the_sam
     sandbox.fails("conflict", &accept_a_new_hold());
     assert_eq!(sandbox.ok("account show payer")["held"], "5");
 }
+
+#[test]
+fn no_help_offers_a_memo_that_its_command_refuses() {
+    let sandbox = Sandbox::new();
+    for (command, takes) in [("hold accept", false), ("hold decline", false), ("transfer", true)] {
+        let help = sandbox.keyturn(&format!("{command} --help")).output().unwrap().stdout;
+        assert_eq!(String::from_utf8(help).unwrap().contains("--memo"), takes, "{command}");
+    }
+}
