@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use keyturn_chain::Height;
+use keyturn_chain::{Checkpoint, Height, ProofFile, Subject};
 use keyturn_client::{Light, Search, Teller, UsedNames};
 use keyturn_serve::server::{self, TlsAcceptor};
 use keyturn_serve::{Connections, process};
@@ -77,6 +77,8 @@ pub struct Gateway {
     pub names: Option<UsedNames>,
     /// Where look-ups find the account's orders from before protocol version 5.
     pub search: Search,
+    /// Reads the checkpoint that the operators have published by now.
+    pub published: Box<dyn Fn() -> anyhow::Result<Option<Checkpoint>> + Send + Sync>,
     pub messaging: Messaging,
     pub token: Token,
     pub tls: Option<TlsAcceptor>,
@@ -160,6 +162,13 @@ impl App {
             true => Ok(()),
             false => Err(Refusal::new(503, "indexing", "it is reading the account's statement")),
         }
+    }
+
+    /// Whoever has a later checkpoint than `subject` takes only a path to that one.
+    async fn prove(&self, subject: Subject) -> Answer<ProofFile> {
+        let unread = |error| Refusal::new(503, "bad_checkpoint", format_args!("{error:#}"));
+        let published = (self.gateway.published)().map_err(unread)?;
+        Ok(self.light().prove_to_anyone(subject, published).await?)
     }
 
     /// Runs a read within the limits on their number and their time.

@@ -127,6 +127,16 @@ impl Roots {
         Ok(given.into_iter().chain([beside]).collect())
     }
 
+    /// For a program that runs on while its files are replaced: it gives their latest checkpoint.
+    pub fn checkpoint_reader(
+        &self,
+    ) -> Result<impl Fn() -> Result<Option<Checkpoint>> + Send + Sync + use<>> {
+        let (file, genesis) = self.genesis_with_file()?;
+        // A pipe can be read only once.
+        let named = self.checkpoint.clone().filter(|it| Path::new(it).is_file());
+        Ok(move || Ok(GivenCheckpoints::read(&genesis, &file, named.as_deref())?.blocks().latest))
+    }
+
     pub fn test_accounts(&self) -> Result<TestAccounts> {
         let network = self.test_network()?;
         let network =

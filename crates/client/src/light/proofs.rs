@@ -3,7 +3,9 @@
 use std::ops::RangeInclusive;
 
 use keyturn_api::ErrorCode;
-use keyturn_chain::{Distrust, Handover, Header, Height, ProofFile, Subject, Support, Trust};
+use keyturn_chain::{
+    Checkpoint, Distrust, Handover, Header, Height, ProofFile, Subject, Support, Trust,
+};
 use keyturn_files::files;
 
 use super::committees::handovers_after;
@@ -27,39 +29,53 @@ impl Light {
     /// Above it, the file has the handovers from the checkpoint's committee on, or with no
     /// checkpoint those since genesis.
     pub async fn prove(&self, subject: Subject) -> Result<ProofFile> {
-        self.prove_from(Start::Checkpoint, subject).await
+        self.prove_from(Start::Checkpoint, self.checkpoint(), subject).await
     }
 
     /// As [`Self::prove`], for a verifier who may have an earlier checkpoint, or none. The file has the
-    /// handovers since genesis, unless those are many.
-    pub async fn prove_to_anyone(&self, subject: Subject) -> Result<ProofFile> {
+    /// handovers since genesis, unless those are many. `published` is the checkpoint that verifiers have
+    /// now, which takes the place of an earlier one of its own.
+    pub async fn prove_to_anyone(
+        &self,
+        subject: Subject,
+        published: Option<Checkpoint>,
+    ) -> Result<ProofFile> {
+        let checkpoint = published.into_iter().chain(self.checkpoint()).max_by_key(|it| it.height);
         let are_few = (self.schedule().newest().number as usize) < MANY_HANDOVERS;
-        match self
-            .prove_from(if are_few { Start::Genesis } else { Start::Checkpoint }, subject.clone())
-            .await
-        {
+        let start = if are_few { Start::Genesis } else { Start::Checkpoint };
+        match self.prove_from(start, checkpoint, subject.clone()).await {
             Err(error) if error == Error::ProofTooLong || error.is_absent() => {
-                self.prove(subject).await
+                self.prove_from(Start::Checkpoint, checkpoint, subject).await
             }
             proved => proved,
         }
     }
 
-    async fn prove_from(&self, start: Start, subject: Subject) -> Result<ProofFile> {
+    async fn prove_from(
+        &self,
+        start: Start,
+        checkpoint: Option<Checkpoint>,
+        subject: Subject,
+    ) -> Result<ProofFile> {
         subject.check()?;
         let height = subject.header().height;
         if self.header(height).await? != *subject.header() {
             return Err(Distrust::OtherBlock(height).into());
         }
-        let checkpoint_header = match self.checkpoint() {
+        let checkpoint_header = match checkpoint {
             Some(checkpoint) => Some(self.header(checkpoint.height).await?),
             None => None,
         };
+        if let Some(other) =
+            checkpoint_header.as_ref().filter(|it| Some(Checkpoint::of(it)) != checkpoint)
+        {
+            return Err(Distrust::OtherBlock(other.height).into());
+        }
         let (subject, checkpoint_header) = (&subject, checkpoint_header.as_ref());
         self.read_known(async |node| {
             let file =
                 self.unverified_file(&node, start, subject.clone(), checkpoint_header).await?;
-            let mut trust = Trust::new(self.genesis(), self.checkpoint())?;
+            let mut trust = Trust::new(self.genesis(), checkpoint)?;
             let checked = off_thread(move || file.verify(&mut trust).map(|_| file)).await;
             checked.map_err(|distrust| {
                 self.0.handovers.lock().clear();

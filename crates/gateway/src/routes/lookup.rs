@@ -63,7 +63,7 @@ pub async fn receipt(
         let (record, subject) = outcome(&app, &name, which).await?;
         let cause = format!("the payment {} has an outcome, but no node has its block", record.id);
         let subject = subject.ok_or_else(|| Refusal::new(503, "pruned", cause))?;
-        Ok(app.light().prove_to_anyone(subject).await?)
+        app.prove(subject).await
     };
     Ok(typed(BINARY, app.read(prove).await?.to_bytes()))
 }

@@ -64,7 +64,7 @@ impl Args {
         super::node::keep_freed_memory();
         let (source, search) = (&self.source, self.from.search(Height::GENESIS)?);
         let light = source.light(source.notice_logger())?;
-        let holders = self.holders()?;
+        let (holders, published) = (self.holders()?, Box::new(source.roots.checkpoint_reader()?));
         let secret = match (self.from.test_secret(&source.roots)?, self.from.wallet()) {
             (Some(secret), _) => Secret::given(secret),
             (None, Some(wallet)) => Secret::of_wallet(Wallet::open(wallet)?),
@@ -89,7 +89,9 @@ impl Args {
             let listener = keyturn_node::listen(&addresses);
             let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
             let stop = stop_signal();
-            Gateway { teller, names, search, messaging, token, tls }.serve(listener, stop).await?;
+            Gateway { teller, names, search, published, messaging, token, tls }
+                .serve(listener, stop)
+                .await?;
             Ok(Report::new(&json!({"stopped": true}), "Stopped"))
         })
     }

@@ -53,6 +53,22 @@ fn a_receipt_convinces_a_payee_who_lacks_the_gateways_checkpoint() {
 }
 
 #[test]
+fn a_receipt_convinces_a_payee_who_has_a_checkpoint_from_after_the_gateways_start() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let (gateway, order) = (Gateway::start(&sandbox, "--from bank"), orders(&sandbox));
+    ok(gateway.pay(&order("before", 1)));
+    sandbox.ok("localnet migrate --dir net --suite hybrid");
+    crate::support::wait_blocks(&net, 0, 3);
+    sandbox.ok("checkpoint take --min-nodes 1 --out late");
+    std::fs::rename(sandbox.path("late"), sandbox.path("net/genesis.checkpoint")).unwrap();
+    ok(gateway.pay(&order("after", 1)));
+    for name in ["before", "after"] {
+        gateway.save_receipt(&sandbox, &format!("/v1/payments/{name}/receipt"));
+        sandbox.ok("receipt verify proof");
+    }
+}
+
+#[test]
 fn a_gateway_with_key_files_pays_through_two_rekeys_and_both_migrations() {
     let sandbox = Sandbox::new();
     let _net = sandbox.network(&quick(4));
