@@ -5,6 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use keyturn_chain::{Body, Epochs, Height, Witnesses};
@@ -44,6 +45,8 @@ pub(crate) struct Bodies {
     /// The heights that were found damaged. A start reads only those again.
     suspects: Mutex<ValueFile<BTreeSet<u64>>>,
     doubted: Mutex<Doubted>,
+    /// Of the bodies that this process has put.
+    written_bytes: AtomicU64,
     cached: Mutex<Cached>,
     staging: Mutex<Option<Staging<Body>>>,
 }
@@ -96,7 +99,7 @@ impl Bodies {
         orphans.remove(0..tip.next().0);
         held.remove(tip.next().0..u64::MAX);
         let (synced, whole) = (Mutex::new(held.clone()), Mutex::new(whole));
-        let (doubted, cached, staging) = Default::default();
+        let (doubted, written_bytes, cached, staging) = Default::default();
         Ok(Self {
             epochs,
             files,
@@ -107,6 +110,7 @@ impl Bodies {
             whole,
             suspects: suspects.into(),
             doubted,
+            written_bytes,
             cached,
             staging,
         })
@@ -321,7 +325,9 @@ impl Bodies {
     fn evict_older(&self, newest: Height) -> io::Result<()> {
         let place = |height: Height| self.files.place(self.epochs.of(height), height.0);
         let mut cached = self.cached.lock();
-        cached.push(newest, place(newest)?.map_or(0, |place| place.payload_bytes()));
+        let bytes = place(newest)?.map_or(0, |place| place.payload_bytes());
+        self.written_bytes.fetch_add(bytes, Relaxed);
+        cached.push(newest, bytes);
         while let Some(height) = cached.pop_excess() {
             place(height)?.inspect(Place::evict_up_to_here);
         }
@@ -337,6 +343,10 @@ impl Bodies {
             cache::evict_file(&self.files.folder.path(earlier));
         }
         self.files.place(epoch, height.0).ok().flatten().inspect(Place::evict_up_to_here);
+    }
+
+    pub fn written_bytes(&self) -> u64 {
+        self.written_bytes.load(Relaxed)
     }
 
     /// Whether the newest bodies are so large that the node has no time to spare.

@@ -120,3 +120,19 @@ fn a_body_that_reads_whole_again_is_held_again_with_no_restart() {
     assert!((0..10).any(|_| is_held_later()));
     assert!(store.body_bytes(Height(10)).unwrap().is_some());
 }
+
+#[test]
+fn the_snapshots_and_the_log_do_not_wait_for_a_long_round_of_the_blocks() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(3000));
+    let mut store = chain.open(data.path());
+    chain.commit(&mut store, 3000);
+    snapshot(&mut store, 0);
+    store.references().append(0, &entries(0..1000)).unwrap();
+    let after = |hours: u64| Instant::now() + Duration::from_secs(3600 * hours);
+    store.scrub(after(1));
+    flip(&data.path().join("snapshots/000000000000.snapshots"), 75);
+    flip(&data.path().join("references/entries"), 100);
+    store.scrub(after(8));
+    assert!(!store.snapshots().contains(&Height::GENESIS));
+    assert_eq!(store.references().damaged_segment(), Some(0));
+}
