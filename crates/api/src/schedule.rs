@@ -1,6 +1,7 @@
 //! The schedule: what has activated, and what is waiting.
 
 use keyturn_chain::Era;
+use keyturn_chain::ValidatorId;
 use keyturn_chain::control::view::GovernanceView;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -9,6 +10,11 @@ use utoipa::ToSchema;
 pub struct ScheduleReport {
     /// The eras that have begun, from height 0.
     pub eras: Vec<Era>,
+    /// Those whose declines have postponed the pending proposal. The chain keeps no list of them, so it
+    /// is empty if this node was not running then.
+    #[serde(default)]
+    #[schema(value_type = Vec<u32>)]
+    pub declined: Vec<ValidatorId>,
     #[serde(flatten)]
     pub governance: GovernanceView,
 }

@@ -112,9 +112,7 @@ impl Governance {
             if slot.locked { Committee::clone(self.upcoming()) } else { self.plan(Some(slot)) };
         // A postponement asks everyone to report again. Nobody is to be chased until that is due.
         // But a candidate's failure has proved the last count wrong.
-        let has_failed =
-            matches!(slot.delay, Some(Delay::Declined { .. } | Delay::NotAccepted { .. }));
-        let renewing = !self.are_reports_due(slot) && !has_failed;
+        let renewing = !self.are_reports_due(slot) && !was_not_accepted(slot);
         let ready = next.keyed().filter(|member| {
             let stands = (slot.locked || renewing) && slot.counted.contains(&member.id);
             stands || self.is_ready(slot, member.id, &member.keys)
@@ -157,6 +155,7 @@ impl Governance {
             not_ready: not_ready.collect(),
             postponements: slot.postponements,
             postponed_because: slot.delay.map(|delay| delay.to_string()),
+            was_not_accepted: was_not_accepted(slot),
         }
     }
 
@@ -349,4 +348,8 @@ fn operator_views(validators: &[ValidatorView]) -> Vec<OperatorView> {
         sums.ready += u32::from(validator.ready);
     }
     operators.into_values().collect()
+}
+
+fn was_not_accepted(slot: &Slot) -> bool {
+    matches!(slot.delay, Some(Delay::Declined { .. } | Delay::NotAccepted { .. }))
 }

@@ -229,6 +229,9 @@ pub struct PendingView {
     pub postponements: u64,
     /// Why it was last postponed.
     pub postponed_because: Option<String>,
+    /// Whether that was because too few nodes accepted its committee.
+    #[serde(default)]
+    pub was_not_accepted: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -445,7 +448,9 @@ impl fmt::Display for Summary {
             Self::SetTimeBack(time_ms) => {
                 write!(f, "let the time fall back as far as {}", crate::format_time(*time_ms))
             }
-            Self::NameAsset(terms) => write!(f, "name the asset {terms}"),
+            Self::NameAsset(AssetTerms { code, decimals, issuer }) => {
+                write!(f, "make {issuer} the issuer of {code}, which has {decimals} decimals")
+            }
             Self::NewAsset(terms) => write!(f, "add the asset {terms}"),
             Self::Retire(schemes) => {
                 let names: Vec<_> = schemes.iter().map(Scheme::to_string).collect();

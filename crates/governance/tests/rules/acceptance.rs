@@ -328,14 +328,3 @@ fn the_present_value_is_never_the_proposed_one() {
         chain.run_for(1);
     }
 }
-
-#[test]
-#[should_panic(expected = "nobody is named")]
-fn known_limit_those_whose_declines_have_postponed_a_change_are_still_named() {
-    let mut chain = chain(120);
-    let (_, at) = chain.nominate_hybrid(Share::DEFAULT_READY);
-    chain.lose_lattice_keys(0..2);
-    chain.run_until(at);
-    let not_ready = chain.view().pending.unwrap().not_ready;
-    assert_eq!(not_ready.iter().filter(|it| !it.done).count(), 2, "nobody is named");
-}

@@ -79,7 +79,8 @@ async fn the_page_shows_who_has_yet_to_approve_who_would_cancel_and_only_real_la
     let proposal = propose_hybrid(&net, Some(Height(100_000))).await;
     operator(&net, 2).cancel(proposal).await.unwrap();
     net.reach(0, net.height(2).await).await;
-    let page = render(&net.url(0, paths::PAGE)).await;
+    // With no new block, the countdown goes by the block time.
+    let page = render(&stand_in(&net, |_, _| {}).await).await;
     let open = part(&page, "open");
     assert_has(
         open,

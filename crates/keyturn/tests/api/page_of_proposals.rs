@@ -5,8 +5,8 @@ use std::io::Write;
 use keyturn::localnet::Init;
 use keyturn::operator::Terms;
 use keyturn_api::paths;
-use keyturn_chain::Height;
 use keyturn_chain::control::{AccountStatus, Change, Parameter};
+use keyturn_chain::{AssetTerms, Height};
 use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
@@ -228,12 +228,59 @@ async fn the_page_gives_no_good_news_of_a_switch_that_a_decline_postpones() {
     std::fs::remove_file(net.localnet.home(3).dir().join("keys/ml-dsa-65.0.key")).unwrap();
     let declined = await_field("/candidate/declined", json!([3])).await;
     let postponed = await_field("/pending/state", json!("postponed")).await;
-    for (url, advice) in [(declined, "Validator 3"), (postponed, "It fails again")] {
+    for (url, advice) in [(declined, "Validator 3"), (postponed, "has declined the last switch")] {
         let page = render(&url).await;
         let pending = part(&page, "pending");
-        assert_has(pending, &["pill warn", advice]);
+        assert_has(pending, &["pill warn", "Validator 3", advice]);
         assert!(!pending.contains("It activates at"), "{pending}");
     }
+    let restarted = stand_in(&net, |_, answers| {
+        let schedule = &mut answers[paths::SCHEDULE];
+        (schedule["declined"], schedule["pending"]["not_ready"]) = (json!([]), json!([]));
+        let pending = &mut schedule["pending"];
+        (pending["reports_from"], pending["ready_weight"]) = (json!(100_000), json!(0));
+    });
+    assert_has(part(&render(&restarted.await).await, "pending"), &["It fails again"]);
+}
+
+#[tokio::test]
+#[ignore = "needs Chromium"]
+async fn the_page_foretells_no_failure_of_a_proposal_that_was_only_approved_late() {
+    let net = Net::up(&Init { epoch_blocks: Some(240), ..settings(4) }).await;
+    let close = Change::Parameters(vec![Parameter::ClassicalAccounts(AccountStatus::Closed)]);
+    let made = operator(&net, 0).propose(close, Terms::default()).await.unwrap();
+    net.reach(0, made.activation_height).await;
+    for index in [1, 2] {
+        net.reach(0, operator(&net, index).approve(made.proposal).await.unwrap().height).await;
+    }
+    let url = stand_in(&net, |_, answers| {
+        let pending = &mut answers[paths::SCHEDULE]["pending"];
+        // As before the nodes report.
+        (pending["reports_from"], pending["ready_weight"]) = (json!(100_000), json!(0));
+    });
+    let page = render(&url.await).await;
+    let pending = part(&page, "pending");
+    assert_has(pending, &["its turn came after the cut-off"]);
+    assert!(!pending.contains("It fails again"), "{pending}");
+}
+
+#[tokio::test]
+#[ignore = "needs Chromium"]
+async fn a_countdown_goes_by_the_real_rate_of_blocks_and_a_change_of_issuer_names_the_issuer() {
+    let net = Net::up(&settings(1)).await;
+    let issuer = net.accounts.id(1);
+    let terms = AssetTerms { code: "EUR".parse().unwrap(), decimals: 2, issuer };
+    let far = Terms { at: Some(Height(100_000)), ..Terms::default() };
+    operator(&net, 0).propose(Change::NameAsset(terms), far).await.unwrap();
+    // One block for each poll is one a second.
+    let slow = stand_in(&net, |poll, answers| {
+        answers[paths::STATUS]["height"] = json!(96_400 + poll);
+        answers[paths::SCHEDULE]["height"] = json!(96_400);
+        answers[paths::SCHEDULE]["pending"]["cut_off"] = json!(96_700);
+    });
+    let page = render(&slow.await).await;
+    let issuing = format!("make {issuer} the issuer of EUR");
+    assert_has(part(&page, "pending"), &["height 96,700, in about 5 min", &issuing]);
 }
 
 #[tokio::test]

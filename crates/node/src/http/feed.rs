@@ -13,6 +13,7 @@ use keyturn_protocol::wiring::admission::TICK;
 use keyturn_protocol::wiring::admission::set_status;
 
 use super::App;
+use super::declines::Declines;
 use super::milestones::Milestones;
 
 /// What the API remembers of the feed.
@@ -25,6 +26,7 @@ pub struct Seen {
     pub equivocations: BTreeMap<ValidatorId, Equivocation>,
     /// Whether this process has seen a commit certificate form.
     pub has_decided: bool,
+    pub declines: Declines,
 }
 
 impl Seen {
@@ -61,6 +63,7 @@ pub async fn follow(app: &App) {
             event = events.recv() => event.into_iter().for_each(|event| note(app, event)),
             block = blocks.recv() => if let Ok(block) = block {
                 commit(app, block.clone());
+                app.seen.lock().declines.note(&block, app.handle.genesis.epochs());
                 milestones.note(&block, &app.handle.genesis, &app.reader);
                 note_keys(app);
                 note_new_seats(app);

@@ -1,6 +1,7 @@
 //! The HTTP API.
 
 mod currency;
+mod declines;
 mod extract;
 mod feed;
 mod followed;

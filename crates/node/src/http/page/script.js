@@ -4,9 +4,13 @@ const POLL_MS = 1000;
 const TIMEOUT_MS = 5000;
 const RATE_OVER_MS = 10000;
 const RATES_SHOWN = 60;
+// A countdown goes by the blocks of up to this long, once it has seen so many.
+const PACE_OVER_MS = 600000;
+const PACE_BLOCKS = 3;
 
 const samples = [];
 const rates = [];
+const arrivals = [];
 let genesis;
 let blockMs;
 let shownAt;
@@ -70,10 +74,24 @@ function span(ms) {
   return `${Math.round(seconds / size)} ${unit}`;
 }
 
+// Blocks can be slower than they are due. A node that catches up, or a halt, says nothing of their pace.
+function noteArrival(height, isSteady) {
+  const now = performance.now();
+  if (!isSteady || height < arrivals.at(-1)?.height) arrivals.length = 0;
+  if (isSteady && height !== arrivals.at(-1)?.height) arrivals.push({ now, height });
+  while (arrivals.length > PACE_BLOCKS + 1 && now - arrivals[0].now > PACE_OVER_MS) arrivals.shift();
+}
+
+function realBlockMs() {
+  const [first, last] = [arrivals[0], arrivals.at(-1)];
+  const blocks = last?.height - first?.height;
+  return blocks >= PACE_BLOCKS ? Math.max(blockMs, (last.now - first.now) / blocks) : blockMs;
+}
+
 // In a halt nobody can say when a height comes.
 function when(target, height) {
   const blocks = Math.max(target - height, 1);
-  const wait = isHalted ? `which is ${number(blocks)} blocks after the halt` : `in about ${span(Math.max(blocks * blockMs, 1000))}`;
+  const wait = isHalted ? `which is ${number(blocks)} blocks after the halt` : `in about ${span(Math.max(blocks * realBlockMs(), 1000))}`;
   return `height ${number(target)}, ${wait}`;
 }
 
@@ -248,7 +266,7 @@ const areDue = (pending, height) =>
 const downOf = (validators, missing) => validators.filter((one) => missing.has(one.validator) && !one.new_seat);
 
 // Those who must register come first. Before reports are due, a running node has nothing to do.
-function chaseList({ pending, validators, height }, missing) {
+function chaseList({ pending, validators, height, declined = [] }, missing) {
   const registered = new Set(validators.filter((one) => one.registered).map((one) => one.validator));
   const down = new Set(downOf(validators, missing).map((one) => one.validator));
   const keyless = pending.not_ready.filter((one) => !registered.has(one.validator) && !one.done);
@@ -256,13 +274,16 @@ function chaseList({ pending, validators, height }, missing) {
     (one) => registered.has(one.validator) && ((areDue(pending, height) && !one.done) || down.has(one.validator)),
   );
   const gone = validators.filter((one) => one.ready && down.has(one.validator));
-  if (keyless.length + unready.length + gone.length === 0) {
+  // A report that is newer than a decline shows that its cause is mended.
+  const named = new Set([...keyless, ...unready].map((one) => one.validator));
+  const declining = pending.not_ready.filter((one) => declined.includes(one.validator) && !named.has(one.validator));
+  if (keyless.length + unready.length + gone.length + declining.length === 0) {
     if (isHalted) return [element("h3", "bad", "Nothing moves until blocks commit again")];
     const unwilling = weightOf(pending.not_ready.filter((one) => pending.cancellations.includes(one.validator)));
     if (pending.prospect.lacks_approvals || pending.total_weight - unwilling < pending.needed_weight) {
       return [element("h3", "warn", "It waits for further approvals, or for enough cancellations to close it")];
     }
-    if (pending.state === "postponed" && !areDue(pending, height)) {
+    if (pending.state === "postponed" && pending.was_not_accepted && !areDue(pending, height)) {
       return [element("h3", "warn", "It fails again unless the cause is mended. The nodes that did not accept have logged why")];
     }
     const isEarly = pending.not_ready.length > 0;
@@ -272,6 +293,7 @@ function chaseList({ pending, validators, height }, missing) {
   return [
     element("h3", "", "Whom to chase"),
     ...blameLists(keyless, pending.total_weight, (one) => one.reason),
+    ...blameLists(declining, pending.total_weight, () => "has declined the last switch, and its node has logged why"),
     ...blameLists([...unready, ...gone], pending.total_weight, whyUnready),
   ];
 }
@@ -496,7 +518,7 @@ async function refresh() {
   if (genesis?.hash !== status.network) {
     genesis = { ...(await get("v1/genesis")), hash: status.network };
     blockMs = genesis.block_ms;
-    samples.length = rates.length = 0;
+    samples.length = rates.length = arrivals.length = 0;
     schedule = undefined;
     for (const id of ["timeline", "late", "schemes", "pending", "candidate", "voters", "open", "proposals"]) show(id);
   }
@@ -512,6 +534,7 @@ async function refresh() {
   shownAt = performance.now();
   showStatus(status);
   showRate(status.height);
+  noteArrival(status.height, status.caught_up && !isHalted);
   showNetwork(network, status);
   if (!schedule) return showNoSchedule();
   const missing = new Map(network.missing.map((one) => [one.validator, one.reason]));

@@ -23,6 +23,7 @@ use crate::reader::{Effort, Reader};
     (status = OK, body = ScheduleReport),
 ))]
 pub async fn schedule(
+    State(app): State<Arc<App>>,
     Query(query): Query<StateQuery>,
     blocks: HeldBlocks,
 ) -> Answer<Json<ScheduleReport>> {
@@ -31,7 +32,8 @@ pub async fn schedule(
         reader.ledger(|at| (at.schedule.eras(at.height), at.state.governance().clone()))?;
     // The view hashes every validator's keys.
     let governance = reader.slowly(Effort::LEAST, move |_| Ok(governance.view())).await?;
-    Ok(Json(ScheduleReport { eras, governance }))
+    let declined = app.seen.lock().declines.behind(&governance);
+    Ok(Json(ScheduleReport { eras, declined, governance }))
 }
 
 /// Submits a control message, and answers after the commit with its ruling.
