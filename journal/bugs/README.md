@@ -64,6 +64,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A forked Python child hung in SQLite or in a token's library](forked-child-hung-in-a-library.md)
 - [A former holder got an account back by a new draft](former-holder-came-back.md)
 - [In an archive with two histories, the chosen one failed on the other's handover](handover-of-the-other-history.md)
+- [Behind a slow link, a hold waited for seven confirmations](hold-waited-for-seven-confirmations.md)
 - [Python called a paid hold held if one node had pruned it](look-up-called-a-pruned-hold-held.md)
 - [One caller could make a gateway take 19 GB](one-caller-filled-a-gateways-memory.md)
 - [Three seconds of failed reads left a gap until the next restart](passing-read-error-left-a-gap.md)

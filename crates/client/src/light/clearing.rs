@@ -98,9 +98,21 @@ impl Light {
     /// The hold that the order `id` has made, and what has become of it. One that has ended needs the
     /// blocks of its life.
     pub async fn hold(&self, id: TransferId) -> Result<(Hold, HoldState)> {
-        let (tip, denial) = (self.present().await?.height, Notify::new());
+        self.hold_from(id, self.present().await?.height).await
+    }
+
+    /// As [`Self::hold`], as of the block `tip` or a later one.
+    pub async fn hold_from(&self, id: TransferId, tip: Height) -> Result<(Hold, HoldState)> {
+        let (path, denial) = (fill(paths::HOLD, id), Notify::new());
         let read = async |node: Node| {
-            let record = self.current(&node, &fill(paths::HOLD, id)).await?;
+            // A proof at `tip` needs no word of the node's peers, which a slow link takes seconds for.
+            let record = match node
+                .get::<HoldRecord>(&path, &StateQuery { stale: Some(true) })
+                .await
+            {
+                Ok(record) if record.header.0.height < tip => self.current(&node, &path).await?,
+                record => record?,
+            };
             self.open_hold(&node, record, id, tip).await
         };
         let open = self.pool().ask(|node| read(node).inspect_err(|_| denial.notify_one()));

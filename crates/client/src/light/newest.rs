@@ -8,7 +8,9 @@ use futures_util::StreamExt;
 use futures_util::future::{OptionFuture, join_all};
 use futures_util::stream::FuturesUnordered;
 use keyturn_api::paths::{self, fill};
-use keyturn_api::{AccountRecord, ErrorCode, StateQuery, Status, Supply};
+use keyturn_api::{
+    AccountRecord, ErrorCode, Standings, StandingsQuery, StateQuery, Status, Supply,
+};
 use keyturn_chain::{Account, AccountId, AccountProof, AssetId, Header, Height, Reason};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -96,8 +98,9 @@ impl Light {
             return self.tip().await;
         }
         let claim = async |node: &Node| {
-            // Any read of an account waits for that confirmation, and the status does not.
-            match self.account_record(node, AccountId::default()).await {
+            // This read waits for that confirmation once. The status does not, and a 404 does thrice.
+            let nobody = StandingsQuery { ids: AccountId::default().to_string() };
+            match node.get::<Standings>(paths::STANDINGS, &nobody).await {
                 Err(error) if error.is_transient() => Err(error),
                 _ => Ok((self.status_from(node).await?.height, ())),
             }

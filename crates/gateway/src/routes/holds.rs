@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use keyturn_chain::{Hold, Outcome, TransferId};
+use keyturn_chain::{Height, Hold, Outcome, TransferId};
 use keyturn_client::{HoldState, Paid, Record};
 use keyturn_serve::extract::Path;
 
@@ -66,9 +66,24 @@ impl App {
 
     /// An earlier outcome as it stands now: that of a hold's end in place of `Held`.
     pub(super) async fn up_to_date(&self, record: Record) -> Answer<Record> {
-        let end = self.queued_read(async { Ok(self.light().end_of(&record).await?) });
-        let end = if record.outcome == Outcome::Held { end.await? } else { None };
-        Ok(Record { outcome: end.map_or(record.outcome, |end| end.outcome), ..record })
+        self.as_of(None, record).await
+    }
+
+    /// The same, where the `present` height may have been read since the request came.
+    pub(super) async fn as_of(&self, present: Option<Height>, record: Record) -> Answer<Record> {
+        if record.outcome != Outcome::Held {
+            return Ok(record);
+        }
+        let read = async {
+            Ok(match present {
+                Some(tip) => self.light().hold_from(record.id, tip.max(record.height)).await?,
+                None => self.light().hold(record.id).await?,
+            })
+        };
+        Ok(match self.queued_read(read).await? {
+            (_, HoldState::Ended(end)) => Record { outcome: end.outcome, ..record },
+            (_, HoldState::Open { .. }) => record,
+        })
     }
 
     /// Succeeds only if the hold has then ended that way.

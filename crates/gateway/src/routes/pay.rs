@@ -90,10 +90,10 @@ impl App {
         let (paid, start) = tokio::try_join!(self.pay(paying), start)?;
         let (record, earlier) = match paid {
             Paid::Now(record) if start.is_none_or(|start| record.height <= start) => {
-                (self.up_to_date(record).await?, false)
+                (self.as_of(start, record).await?, false)
             }
             Paid::Now(record) => (record, false),
-            Paid::Before(record) => (self.up_to_date(record).await?, true),
+            Paid::Before(record) => (self.as_of(start, record).await?, true),
             Paid::Conflict(other) => return Err(self.taken(other, payment.reference).await),
             Paid::Refused(error) => return Err(self.refusal(error)),
         };

@@ -1,6 +1,7 @@
 //! One bank's gateway holds money, and another's decides.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
@@ -197,6 +198,29 @@ fn a_repeat_gives_the_end_of_a_hold_whose_first_answer_was_delayed() {
         repeat.join().unwrap()
     });
     assert_eq!(repeat["outcome"], "declined");
+}
+
+#[test]
+fn a_new_hold_waits_for_one_confirmation_of_the_present_however_slow_that_is() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let is_slow = Arc::new(AtomicBool::new(false));
+    // The hold is in a block before the present is known, as behind a follower with a slow link.
+    let delay = Fault::Edit(Arc::new(|answer| {
+        thread::sleep(Duration::from_secs(1));
+        answer.to_vec()
+    }));
+    let slow =
+        Relay::new(api(&net, 0), "/v1/accounts", Fault::While(is_slow.clone(), delay.into()));
+    let bank = Gateway::start(&sandbox, &format!("--from bank --node {}", slow.url));
+    ok(bank.pay(&orders(&sandbox)("P", 5)));
+    is_slow.store(true, Relaxed);
+    assert_eq!(ok(bank.pay(&with(&orders(&sandbox)("H", 5), "hold", 600)))["outcome"], "held");
+    let nobody = "0".repeat(64);
+    let confirmed = |path: &String| {
+        path.contains(&nobody) || (path.starts_with("/v1/holds/") && !path.contains("stale=true"))
+    };
+    let confirmed = Vec::from_iter(slow.requests("/v1").into_iter().filter(confirmed));
+    assert_eq!(confirmed, [format!("/v1/accounts?ids={nobody}")]);
 }
 
 /// A gateway reads a hold as this command does, but its time limit cannot be set.
