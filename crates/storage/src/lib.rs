@@ -3,6 +3,7 @@
 //! Only committed blocks are stored. Headers may be far ahead of the bodies and the state, and have
 //! at most one [`Gap`]. Bodies may have gaps, since a node that takes a snapshot fetches older ones later.
 
+mod batch_log;
 mod epoch_tree;
 mod gap;
 mod guard;
@@ -19,6 +20,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+pub use batch_log::{BATCH_SERVES, BATCH_STAYS, BatchLog};
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use epoch_tree::EpochTree;
 pub use gap::{Gap, GapWriter, PastEpochs};

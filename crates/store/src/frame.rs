@@ -101,7 +101,7 @@ impl Preamble {
         io::Read::read_to_end(&mut start, &mut bytes).map(|_| bytes)
     }
 
-    fn intact(bytes: &[u8]) -> Option<Self> {
+    pub(crate) fn intact(bytes: &[u8]) -> Option<Self> {
         decode_checksummed::<Self>(bytes.get(..Self::BYTES)?, 0).filter(|it| it.magic == MAGIC)
     }
 

@@ -35,7 +35,7 @@ pub use known_keys::KnownKeys;
 pub use label::{Coverage, Label};
 pub use opening::{Found, Keeper};
 pub use probe::DiskProbe;
-pub use record::SigningRecord;
+pub use record::{BatchFiles, SigningRecord};
 pub use references::{KeyTable, References, TableSizes};
 pub use reserve::Reserve;
 pub use room::DiskRoom;

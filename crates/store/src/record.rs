@@ -14,7 +14,12 @@
 //!
 //! The first page also has the seat ids of that start, after the label. Release 0.3 ignores them, and
 //! writes a file with none, which then rightly speaks for no id.
+//!
+//! A running validator keeps the batches of its blocks in [`BatchFiles`]. Its record is then of a kind that
+//! earlier releases refuse, since they would not find those. Whatever reads it gets the batches too, so the
+//! next file that is made from it holds them itself.
 
+mod batches;
 mod mark;
 mod moving;
 
@@ -33,6 +38,7 @@ use keyturn_crypto::Hash;
 use keyturn_storage::{Log, Record, Recovered};
 use keyturn_verdict::{SeatIds, Warrant};
 
+pub use self::batches::BatchFiles;
 use self::mark::Mark;
 use crate::durable;
 use crate::frame::{Framing, Head, Kind, Preamble};
@@ -40,7 +46,35 @@ use crate::label::{FileId, Label};
 use crate::opening::{Found, Keeper};
 use crate::staging::Stage;
 
-const KIND: Kind = *b"sign";
+/// Where a record's batches are.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Batches {
+    Within,
+    Apart,
+}
+
+impl Batches {
+    const KIND_WITHIN: Kind = *b"sign";
+
+    fn preamble(self, owner: Hash) -> Preamble {
+        match self {
+            Self::Within => Preamble::new(Self::KIND_WITHIN, owner),
+            Self::Apart => Preamble::new(*b"sigb", owner).of_version(2),
+        }
+    }
+
+    fn are_apart_from(preamble: &Preamble) -> bool {
+        *preamble == Self::Apart.preamble(preamble.owner)
+    }
+}
+
+/// Reads the start of a record of either kind, as [`Preamble::parse`] does.
+fn parse_preamble(path: &Path, bytes: &[u8]) -> io::Result<Option<Preamble>> {
+    match Preamble::intact(bytes).filter(Batches::are_apart_from) {
+        None => Preamble::parse(path, Batches::KIND_WITHIN, bytes),
+        apart => Ok(apart),
+    }
+}
 
 /// Set to 1, it lets a record be kept where a copy of it could pass for the original. It is no setting,
 /// since earlier releases refuse those that they do not know.
@@ -102,7 +136,7 @@ impl NeededFrame {
 #[derive(Debug)]
 pub struct SigningRecord {
     file: Arc<File>,
-    framing: Framing,
+    preamble: Preamble,
     held: VecDeque<NeededFrame>,
     next_number: u64,
     lost: bool,
@@ -127,7 +161,7 @@ impl SigningRecord {
     /// nothing writes the preamble again. It may be asked while the record is being written.
     pub fn has_preamble(data: &Path) -> io::Result<bool> {
         let path = Self::path(data);
-        Ok(Preamble::parse(&path, KIND, &Preamble::bytes_of(&path)?)?.is_some())
+        Ok(parse_preamble(&path, &Preamble::bytes_of(&path)?)?.is_some())
     }
 
     /// Writes the first, empty record of a validator that has never signed.
@@ -177,6 +211,34 @@ impl SigningRecord {
 
     /// Opens a node's record, as [`Found::open_for_node`] says. This start's id is then on disk.
     pub fn open(data: &Path, keeper: Keeper) -> io::Result<(Self, Recovered)> {
+        let opened = Self::open_as(data, keeper, Batches::Within)?;
+        BatchFiles::remove(data).map(|()| opened)
+    }
+
+    /// As [`Self::open`], for a validator that writes its batches apart until it [closes](Self::close) the record.
+    pub fn open_with_batch_files(
+        data: &Path,
+        keeper: Keeper,
+    ) -> io::Result<(Self, Recovered, BatchFiles)> {
+        let (record, recovered) = Self::open_as(data, keeper, Batches::Apart)?;
+        Ok((record, recovered, BatchFiles::open(data)?))
+    }
+
+    /// Leaves a record that holds its batches itself, from which earlier releases can go on too. Nothing
+    /// may be appended afterwards. It leaves alone a file that is no longer the one that it wrote.
+    pub fn close(&self, data: &Path) -> io::Result<()> {
+        let is_own = Preamble::bytes_of(&Self::path(data))? == self.preamble.to_bytes();
+        if is_own
+            && Batches::are_apart_from(&self.preamble)
+            && let Found { recovered, label: Some(label), is_copy: false } = Self::read(data)?.0
+        {
+            Self::create(data, &recovered, &label)?;
+            BatchFiles::remove(data)?;
+        }
+        Ok(())
+    }
+
+    fn open_as(data: &Path, keeper: Keeper, batches: Batches) -> io::Result<(Self, Recovered)> {
         let path = Self::path(data);
         let needs_none = keeper.validator.is_none() && !path.exists();
         if keeper.validator.is_some() && keeper.signer.is_none() {
@@ -188,7 +250,7 @@ impl SigningRecord {
         let (recovered, label) = found.open_for_node(keeper, rand::random(), &path)?;
         // The last frame may be only in the kernel's cache, and after a failed sync Linux no longer
         // means to write it. Writing it again in place could tear one that is durable already.
-        Ok((Self::create(data, &recovered, &label)?, recovered))
+        Ok((Self::create_as(data, &recovered, &label, batches)?, recovered))
     }
 
     /// Fails if a backup that was copied into `data` could pass for the record itself.
@@ -232,9 +294,12 @@ impl SigningRecord {
     fn read(data: &Path) -> io::Result<(Found, Option<Vec<u8>>)> {
         let path = Self::path(data);
         let bytes = durable::if_present(fs_err::read(&path))?.unwrap_or_default();
-        let preamble = Preamble::parse(&path, KIND, &bytes)?;
+        let preamble = parse_preamble(&path, &bytes)?;
         let scan = preamble.map(|preamble| Scan::of(preamble.framing(), &bytes));
         let Scan { mut recovered, whole, last, id_notes } = scan.unwrap_or_default();
+        if preamble.as_ref().is_some_and(Batches::are_apart_from) {
+            BatchFiles::complete(data, &mut recovered)?;
+        }
         let marked = preamble.map(|it| Mark::new(data, it.owner).read()).transpose()?;
         let (has_mark, marked) = marked.flatten().map(|it| (true, it)).unwrap_or_default();
         let Some(preamble) = preamble.filter(|_| whole && last >= marked.synced) else {
@@ -260,12 +325,12 @@ impl SigningRecord {
         Ok((Found { recovered, label, is_copy: is_copy || is_put_back }, None))
     }
 
-    fn empty(file: File, framing: Framing) -> Self {
+    fn empty(file: File, preamble: Preamble) -> Self {
         let (held, buffer) = (VecDeque::new(), Vec::new());
         let discard_below = Height(0);
         Self {
             file: Arc::new(file),
-            framing,
+            preamble,
             held,
             next_number: 0,
             lost: false,
@@ -278,13 +343,22 @@ impl SigningRecord {
 
     /// Puts a new file in place of the record, at once.
     pub fn create(data: &Path, contents: &Recovered, label: &Label) -> io::Result<Self> {
+        Self::create_as(data, contents, label, Batches::Within)
+    }
+
+    fn create_as(
+        data: &Path,
+        contents: &Recovered,
+        label: &Label,
+        batches: Batches,
+    ) -> io::Result<Self> {
         durable::create_dir(data)?;
         let path = Self::path(data);
         let draft = path.with_extension(durable::DRAFT);
         // Batches hold bytes that strangers chose. Checksums that start from a secret keep those
         // from passing as a frame.
-        let preamble = Preamble::new(KIND, Hash(rand::random()));
-        let mut record = Self::empty(File::create(&draft)?, preamble.framing());
+        let preamble = batches.preamble(Hash(rand::random()));
+        let mut record = Self::empty(File::create(&draft)?, preamble);
         let mut first_page = preamble.to_bytes();
         let labelled: Labelled = (label.clone(), FileId::of(&draft)?);
         preamble.framing().push(&mut first_page, 0, &labelled)?;
@@ -323,7 +397,7 @@ impl SigningRecord {
     /// Writes and syncs a frame, and returns its start and its length.
     fn write(&mut self, number: u64, payload: &impl BorshSerialize) -> io::Result<(u64, u64)> {
         let bytes = (Head::BYTES + borsh::object_length(payload)?).next_multiple_of(PAGE_BYTES);
-        let (start, framing) = (self.room_for(bytes as u64), self.framing);
+        let (start, framing) = (self.room_for(bytes as u64), self.preamble.framing());
         if bytes >= MIN_STAGED_BYTES {
             let head = Stage { file: self.file.clone(), start, framing }.write(number, payload)?;
             self.file.write_all_at(&framing.head_bytes(head), start)?;

@@ -24,6 +24,8 @@ mod full_disk;
 #[cfg(feature = "protocol-2")]
 mod gateway;
 mod giving_up;
+#[cfg(feature = "protocol-2")]
+mod going_back;
 mod golden;
 #[cfg(feature = "protocol-2")]
 mod guarded;

@@ -4,7 +4,8 @@
 //! round, the network and the timers. It takes any step that the [`Scenario`] allows, in any order.
 //! Each state is checked for safety, and for a way on once the faults have ended.
 //!
-//! The module `seats` checks the seat rule in the same way, for one validator on two machines.
+//! The module `seats` checks the seat rule in the same way, for one validator on two machines. The module
+//! `syncs` runs whole nodes, and tries every order of their disks' writes.
 
 mod event;
 #[cfg(test)]
@@ -17,6 +18,7 @@ mod scenario;
 mod search;
 mod seats;
 mod statements;
+mod syncs;
 mod world;
 
 use std::fmt::Write;
@@ -29,6 +31,8 @@ pub use scenario::{Scenario, Size};
 pub use search::Explored;
 pub use seats::SeatScenario;
 use serde::Serialize;
+
+use crate::sim::SyncScenario;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -53,11 +57,12 @@ pub struct Summary {
     pub scenarios: Vec<Explored>,
 }
 
-/// A scenario of either kind.
+/// A scenario of any kind.
 #[derive(Debug, Clone, Copy)]
 pub enum Case {
     Voting(Scenario),
     Seats(SeatScenario),
+    Syncs(SyncScenario),
 }
 
 impl Case {
@@ -69,10 +74,15 @@ impl Case {
         SeatScenario::all(size).into_iter().map(Self::Seats).collect()
     }
 
+    pub fn syncs(size: Size) -> Vec<Self> {
+        syncs::all(size).into_iter().map(Self::Syncs).collect()
+    }
+
     fn description(&self) -> String {
         match self {
             Self::Voting(scenario) => scenario.to_string(),
             Self::Seats(scenario) => scenario.to_string(),
+            Self::Syncs(scenario) => scenario.to_string(),
         }
     }
 
@@ -81,6 +91,7 @@ impl Case {
             Self::Voting(scenario) if scenario.only_safety => projection::explore(scenario, limit),
             Self::Voting(scenario) => search::explore(scenario, limit),
             Self::Seats(scenario) => seats::explore(scenario, limit),
+            Self::Syncs(scenario) => syncs::explore(scenario, limit),
         }
     }
 }
@@ -111,7 +122,8 @@ impl Summary {
 impl Args {
     pub fn run(self) -> Result<Report> {
         let started = Instant::now();
-        let mut scenarios = [Case::voting(self.size), Case::seats(self.size)].concat();
+        let mut scenarios =
+            [Case::voting, Case::seats, Case::syncs].map(|of| of(self.size)).concat();
         scenarios.retain(|scenario| scenario.description().contains(&self.only));
         anyhow::ensure!(!scenarios.is_empty(), "no scenario of this size has {:?}", self.only);
         let summary = Summary::of(scenarios, self.max_states);

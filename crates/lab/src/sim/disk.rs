@@ -1,13 +1,17 @@
 //! A simulated machine's disk.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
-use keyturn_chain::{Ballot, Genesis, Height, SeatId, Statement, Vote};
+use keyturn_chain::{Ballot, Genesis, Height, SeatId, Statement, ValidatorId, Vote};
 use keyturn_consensus::{SeatIds, Warrant};
+use keyturn_crypto::Hash;
+use keyturn_ledger::Batch;
 use keyturn_protocol::{Log, Record, Recovered};
 use keyturn_signer::{Guard, GuardLog, Label};
-use keyturn_storage::{MemoryChain, Pool};
+use keyturn_storage::{BATCH_STAYS, BatchLog, MemoryChain, Pool};
 use keyturn_store::{Found, Keeper};
 
 pub struct Disk {
@@ -19,6 +23,10 @@ pub struct Disk {
 #[derive(Debug, Clone, Default)]
 pub struct MemoryLog {
     pub held: Recovered,
+    /// The files of batches, each with the open height that has last taken it.
+    pub batch_files: [(Height, Vec<Arc<Batch>>); BATCH_STAYS as usize],
+    /// The bytes that have ever been written to those, of each lane.
+    pub batch_bytes: BTreeMap<ValidatorId, u32>,
     /// `None` while there is no file.
     label: Option<Label>,
     /// Whether the next start finds that it is a copy.
@@ -26,7 +34,7 @@ pub struct MemoryLog {
     /// The simulator's own list of the starts since it was made or copied.
     pub starts: Vec<SeatId>,
     pub discarded_below: Height,
-    /// The next append fails, once it has written at most this many records.
+    /// The next append to it or its batches fails, once it has written at most this many.
     pub tear_after: Option<usize>,
     /// The signatures that were written since the judge last looked.
     pub fresh: Vec<Vote>,
@@ -53,6 +61,7 @@ impl Disk {
     pub fn backup(&self) -> Self {
         let log = MemoryLog {
             held: self.log.held.clone(),
+            batch_files: self.log.batch_files.clone(),
             label: self.log.label.clone(),
             is_copy: self.log.is_copy,
             starts: self.log.starts.clone(),
@@ -97,8 +106,15 @@ impl MemoryLog {
         }
         self.starts.push(SeatId(random));
         let Recovered { records, lost, ids, .. } = std::mem::take(&mut self.held);
-        let recovered = Recovered { records, lost, ids, ..Recovered::default() };
+        let mut recovered = Recovered { records, lost, ids, ..Recovered::default() };
+        recovered.add_batches(|named| self.batch_in_files(named.hash).cloned());
+        // The new process writes over them, so nothing may rest on them any longer.
+        self.batch_files = Default::default();
         Found { recovered, label: self.label.take(), is_copy: std::mem::take(&mut self.is_copy) }
+    }
+
+    fn batch_in_files(&self, hash: Hash) -> Option<&Arc<Batch>> {
+        self.batch_files.iter().flat_map(|(_, batches)| batches).find(|it| it.hash() == hash)
     }
 
     /// Whether a start finds it lost.
@@ -118,18 +134,20 @@ impl MemoryLog {
         self.signed().any(|vote| vote.statement == *statement)
     }
 
-    /// Whether it holds the prepare certificate behind a commit, or all the data behind a prepare.
+    /// Whether it holds the prepare certificate behind a commit, or all the data behind a prepare or
+    /// a proposal.
     pub fn backs(&self, statement: &Statement) -> bool {
         let records = || self.held.records.iter().rev();
         let holds_batch = |hash| {
-            records().any(|record| matches!(record, Record::Batch(_, held) if held.hash() == hash))
+            self.batch_in_files(hash).is_some()
+                || records().any(|it| matches!(it, Record::Batch(_, held) if held.hash() == hash))
         };
         records().any(|record| match (statement.ballot, record) {
-            (Ballot::Skip | Ballot::Propose { .. }, _) => true,
+            (Ballot::Skip, _) => true,
             (Ballot::Commit(block), Record::Certificate(held)) => {
                 held.statement == Statement { ballot: Ballot::Prepare(block), ..*statement }
             }
-            (Ballot::Prepare(block), Record::Block(held)) => {
+            (Ballot::Prepare(block) | Ballot::Propose { block, .. }, Record::Block(held)) => {
                 held.header.hash() == block && held.batches.iter().all(|it| holds_batch(it.hash))
             }
             _ => false,
@@ -141,6 +159,19 @@ impl GuardLog for MemoryLog {
     fn set_label(&mut self, label: &Label) -> io::Result<()> {
         self.label = Some(label.clone());
         Ok(())
+    }
+}
+
+impl BatchLog for MemoryLog {
+    fn append_and_sync(&mut self, open: Height, batches: &[Arc<Batch>]) -> io::Result<()> {
+        let (taken_at, held) = &mut self.batch_files[(open.0 % BATCH_STAYS) as usize];
+        if std::mem::replace(taken_at, open) != open {
+            held.clear();
+        }
+        let torn = self.tear_after.take();
+        held.extend(batches.iter().take(torn.unwrap_or(batches.len())).cloned());
+        batches.iter().for_each(|it| *self.batch_bytes.entry(it.lane()).or_default() += it.bytes());
+        torn.map_or(Ok(()), |_| Err(io::ErrorKind::StorageFull.into()))
     }
 }
 

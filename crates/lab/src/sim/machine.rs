@@ -167,7 +167,7 @@ impl Thread {
         Duration::from_micros(match self {
             Self::Net | Self::Data => 500,
             Self::Checks | Self::Verifier | Self::Api => 3_000,
-            Self::Log | Self::Executor | Self::Serve => 8_000,
+            Self::Log | Self::Batches | Self::Executor | Self::Serve => 8_000,
             Self::Upkeep => 400_000,
         })
     }

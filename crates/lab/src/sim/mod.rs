@@ -25,6 +25,7 @@ mod schemes;
 mod script;
 mod setup;
 mod storm;
+mod sync_orders;
 pub mod timed;
 mod trial;
 mod versions;
@@ -38,9 +39,11 @@ pub use group::Group;
 pub use judge::{Counts, Finding, Inclusion, Promise};
 pub use liar::Tactic;
 pub use network::{Effect, Kind, Rule, RuleId};
+pub use queues::Thread;
 pub use rng::Seed;
 pub use schemes::Schemes;
 pub use setup::{Setup, Trace};
+pub use sync_orders::SyncScenario;
 pub use world::Simulation;
 
 fn wire_length(value: &impl borsh::BorshSerialize) -> usize {

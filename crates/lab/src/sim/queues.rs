@@ -5,7 +5,7 @@ use std::sync::Arc;
 use keyturn_chain::Committee;
 use keyturn_protocol::executor::{self, Committed, Job};
 use keyturn_protocol::wiring::Mail;
-use keyturn_protocol::{Check, Gated, Input, Outgoing, Peer, sync};
+use keyturn_protocol::{BatchWrite, Check, Gated, Input, Outgoing, Peer, sync};
 use keyturn_storage::{MemoryChain, Proofs};
 
 /// The node's threads. Each works off its own queue.
@@ -17,6 +17,7 @@ pub enum Thread {
     Data,
     Checks,
     Log,
+    Batches,
     Executor,
     Verifier,
     Serve,
@@ -30,6 +31,7 @@ impl Thread {
         Self::Data,
         Self::Checks,
         Self::Log,
+        Self::Batches,
         Self::Executor,
         Self::Verifier,
         Self::Serve,
@@ -44,6 +46,7 @@ pub struct Queues<R> {
     pub outbox: Vec<Outgoing>,
     pub checks: Vec<Check>,
     pub log: Option<Gated>,
+    pub batches: Option<BatchWrite>,
     pub executor: Vec<executor::Input>,
     pub slice: Option<executor::Slice>,
     pub serve: Vec<(Peer, sync::Request)>,
@@ -56,7 +59,28 @@ impl<R> Queues<R> {
     pub fn new() -> Self {
         let (replica, outbox, checks, log, executor, slice, serve, jobs, commits, submitted) =
             Default::default();
-        Self { replica, outbox, checks, log, executor, slice, serve, jobs, commits, submitted }
+        Self {
+            replica,
+            outbox,
+            checks,
+            log,
+            batches: None,
+            executor,
+            slice,
+            serve,
+            jobs,
+            commits,
+            submitted,
+        }
+    }
+
+    /// Whether `thread` has something to sync.
+    pub fn has_write(&self, thread: Thread) -> bool {
+        match thread {
+            Thread::Log => self.log.is_some(),
+            Thread::Batches => self.batches.is_some(),
+            _ => false,
+        }
     }
 
     /// Queues `mail`, and names the thread to wake.
@@ -66,6 +90,10 @@ impl<R> Queues<R> {
             Mail::Replica(input) => (Thread::Net, self.replica.push(input)),
             Mail::Checks(checks) => (Thread::Checks, self.checks.extend(checks)),
             Mail::Log(gated) => (Thread::Log, self.log.get_or_insert_default().merge(gated)),
+            Mail::Batches(write) => {
+                let earlier = self.batches.replace(write);
+                (Thread::Batches, assert!(earlier.is_none(), "writes come one at a time"))
+            }
             Mail::Executor(input) => (Thread::Executor, self.executor.push(input)),
             Mail::Verifier(slice) => {
                 let earlier = self.slice.replace(slice);

@@ -51,6 +51,7 @@ impl Simulation {
                 reach: rng.one_of([None, Some(Duration::MAX), Some(Duration::MAX)]),
                 vote_links: Some(seed.0 % 5 != 2),
                 recorded_ahead: (seed.0 % 4 == 3).then_some(1),
+                batch_file: Some(seed.0 % 5 != 4),
             },
             piles_up: rng.percent(25),
             trace,

@@ -25,3 +25,10 @@ fn without_seats_a_second_machine_can_make_a_validator_sign_twice() {
     let violation = summary.scenarios[0].violation.as_deref().unwrap_or_default();
     assert!(violation.contains("prepares two blocks"), "{summary:#?}");
 }
+
+#[test]
+fn after_any_order_of_syncs_a_power_cut_of_all_needs_no_operator() {
+    let summary = Summary::of(Case::syncs(Size::Small), usize::MAX);
+    assert!(summary.complete && summary.violations == 0, "{summary:#?}");
+    assert!(summary.scenarios.iter().all(|it| it.states > 30), "{summary:#?}");
+}

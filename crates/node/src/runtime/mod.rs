@@ -8,6 +8,7 @@ mod links;
 mod net;
 mod post;
 mod process;
+mod record;
 mod reload;
 mod remote_keys;
 mod serve;
@@ -33,10 +34,11 @@ use keyturn_protocol::executor::{Executor, Settings as ExecutorSettings};
 use keyturn_protocol::{Input, Replica, Settings};
 use keyturn_signer::Credential;
 use keyturn_storage::{ChainReader, ChainWriter, Guard, Proofs};
-use keyturn_store::{ChainStore, DiskProbe, Keeper, SigningRecord};
+use keyturn_store::{ChainStore, DiskProbe, Keeper};
 use links::{Links, SyncMail};
 use net::Net;
 use post::Post;
+use record::SharedRecord;
 use reload::Reload;
 use watch::Watch;
 use workers::Parts;
@@ -86,8 +88,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     let lease = watch.lease(genesis.hash(), config.validator)?;
     let signer = Credential::signer_of(home.dir())?;
     let keeper = Keeper { network: genesis.hash(), validator: config.validator, signer };
-    let (mut record, mut recovered) =
-        SigningRecord::open(&home.data_dir(), keeper).context("cannot open the signing record")?;
+    let (mut record, mut recovered, batch_files) = SharedRecord::open(home, keeper, tuning)?;
     watch.note_record();
     let probe = DiskProbe::new(&home.data_dir()).context("cannot write to the disk")?;
     if let Some(lease) = lease {
@@ -204,7 +205,8 @@ fn start_and_run(home: &Home) -> Result<()> {
         store,
         old_requests,
         guard,
-        record,
+        record: record.clone(),
+        batch_files,
         probe,
         counters: counters.clone(),
         origin,
@@ -230,6 +232,7 @@ fn start_and_run(home: &Home) -> Result<()> {
         stopping_since: None,
     }
     .run()
+    .map(|()| record.close(home.data_dir()))
 }
 
 /// What the mesh starts with: this node's keys, and the recent committees that are on disk.

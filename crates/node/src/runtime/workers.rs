@@ -10,11 +10,12 @@ use anyhow::{Context, Result};
 use keyturn_protocol::executor::Executor;
 use keyturn_protocol::{Check, Gated, wiring};
 use keyturn_storage::Guard;
-use keyturn_store::{ChainStore, DiskProbe, SigningRecord};
+use keyturn_store::{BatchFiles, ChainStore, DiskProbe};
 
 use super::executor::ExecutorShell;
 use super::inbox::Inbox;
 use super::post::{Post, Receivers};
+use super::record::SharedRecord;
 use super::{process, serve, upkeep};
 use crate::priority::Priority;
 use crate::{Config, Counters, Home};
@@ -27,7 +28,8 @@ pub struct Parts {
     pub store: ChainStore,
     pub old_requests: serve::OldRequests,
     pub guard: Guard,
-    pub record: SigningRecord,
+    pub record: SharedRecord,
+    pub batch_files: Option<BatchFiles>,
     pub probe: DiskProbe,
     pub counters: Arc<Counters>,
     pub origin: Instant,
@@ -41,8 +43,18 @@ pub fn start(
     config: &Config,
     inbox: &Inbox,
 ) -> Result<Sender<()>> {
-    let Parts { executor, committee, store, old_requests, guard, record, probe, counters, origin } =
-        parts;
+    let Parts {
+        executor,
+        committee,
+        store,
+        old_requests,
+        guard,
+        record,
+        batch_files,
+        probe,
+        counters,
+        origin,
+    } = parts;
     let (retention, rate) = (config.store_retention(), config.sync_rate());
     let (head_start, ended) = mpsc::channel();
     let (tended, served) = (store.clone(), store.clone());
@@ -65,6 +77,18 @@ pub fn start(
     process::spawn("log", Priority::Normal, inbox, move |_| {
         run_log((guard, record), &counters, &queues.log, &own)
     })?;
+    if let Some(mut files) = batch_files {
+        let own = post.clone();
+        process::spawn("batches", Priority::Normal, inbox, move |_| {
+            let write =
+                |write| wiring::write_batches(write, &mut files, |it| own.batch(|post| post(it)));
+            queues
+                .batches
+                .iter()
+                .try_for_each(write)
+                .context("cannot write the signing record's batches")
+        })?;
+    }
     let own = post.clone();
     process::spawn("checks", Priority::Normal, inbox, move |_| run_checks(&queues.checks, &own))?;
     process::spawn("serve", Priority::Low, inbox, move |inbox| {
@@ -84,7 +108,7 @@ pub fn take_all<T>(queue: &Receiver<T>, patience: Duration) -> Option<Vec<T>> {
 }
 
 fn run_log(
-    (mut guard, mut record): (Guard, SigningRecord),
+    (mut guard, mut record): (Guard, SharedRecord),
     counters: &Counters,
     requests: &Receiver<Gated>,
     post: &Post,

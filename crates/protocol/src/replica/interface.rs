@@ -10,7 +10,7 @@ use keyturn_crypto::Keyring;
 use keyturn_ledger::Bundle;
 
 use super::tuning::FAR_BEHIND_BLOCKS;
-use super::{Attendance, Checked};
+use super::{Attendance, Checked, Written};
 use crate::{Consensus, Dialect, Done, OfferName, Peer, Signing};
 
 #[derive(Debug, Clone)]
@@ -36,6 +36,7 @@ pub enum Input {
     Unsent(Vec<(Peer, usize)>),
     Checked(Checked),
     Signing(Signing),
+    Written(Written),
     Done(Done),
     /// Clients' transfers and control messages. Lanes may lose them, so whoever waits for an outcome
     /// offers them `again` after [`REOFFER_BLOCKS`](keyturn_mempool::REOFFER_BLOCKS). This node's own lane prefers those.

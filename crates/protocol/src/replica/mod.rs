@@ -23,6 +23,7 @@ mod pacemaker;
 mod peers;
 mod receive;
 mod recent_votes;
+mod recording;
 mod relayed;
 mod repair;
 mod repeats;
@@ -44,13 +45,14 @@ pub use check::{Check, Checked};
 pub use interface::{Event, Input, Settings, Status};
 use keyturn_chain::control::{BlockSettings, Word};
 use keyturn_chain::{Committee, Genesis, Height, ValidatorId};
-pub use keyturn_consensus::{Answer, Guarding, Inquiry, Report, SeatIds, Standing};
+pub use keyturn_consensus::{Answer, Guarding, Inquiry, Report, SeatIds, Standing, Warrant};
 use keyturn_consensus::{Core, Input as CoreInput, Start, VoteSet};
 use keyturn_crypto::{Hash, Keys};
 use keyturn_ledger::Batch;
 use keyturn_mempool::{Ahead, BatchStore, Drafts, Limits, OwnLane, PreVerifying};
 pub(crate) use marks::Lack;
 pub use outlook::Outlook;
+pub use recording::{BatchWrite, Written};
 pub use tuning::Tuning;
 pub(crate) use tuning::{FAR_BEHIND_BLOCKS, PROCESSES_ANSWERED, REMIND_BLOCKS};
 
@@ -67,6 +69,7 @@ use self::outflow::Outflow;
 use self::pacemaker::Pacemaker;
 use self::peers::{Link, Peers};
 use self::recent_votes::RecentVotes;
+use self::recording::Recording;
 use self::repair::Repair;
 use self::repeats::Repeats;
 use self::returning::Returning;
@@ -104,6 +107,7 @@ struct Context {
     own_lane: OwnLane,
     outflow: Outflow,
     pre_verifying: PreVerifying,
+    recording: Recording,
     limits: Limits,
     tuning: Tuning,
     columns: Columns,
@@ -199,6 +203,7 @@ impl Context {
         if !self.batch_store.push(&batch, link, self.limits, self.fx.now) {
             return false;
         }
+        self.recording.on_arrival(&batch);
         let item = Item::Batch(batch.clone());
         self.sources.holds(&item);
         if link == batch.lane() {
@@ -280,6 +285,7 @@ impl Replica {
             own_lane: OwnLane::default(),
             outflow: Outflow::new(),
             pre_verifying: PreVerifying::default(),
+            recording: Recording::new(Tuning::default()),
             limits: Limits::new(genesis.max_block_bytes, &genesis.committee()),
             tuning: Tuning::default(),
             columns: Columns::default(),
@@ -313,6 +319,7 @@ impl Replica {
 
     pub fn tuned(mut self, tuning: Tuning) -> Self {
         self.cx.tuning = tuning;
+        self.cx.recording = Recording::new(tuning);
         self
     }
 
@@ -338,6 +345,7 @@ impl Replica {
             Input::Unsent(links) => self.cx.outflow.note_unsent(links, now),
             Input::Checked(checked) => self.on_checked(checked),
             Input::Signing(Signing(outcome)) => self.step(outcome),
+            Input::Written(written) => self.cx.recording.on_written(written),
             Input::Done(done) => self.on_done(done),
             Input::Offer { bundle, again: false } => self.cx.own_lane.offer(bundle, self.cx.limits),
             Input::Offer { bundle, again: true } => self.ticks.offer_again(bundle, &mut self.cx),
@@ -546,6 +554,7 @@ impl Replica {
         cx.clocks.act(lane, &rounds.vote_set.committee, &mut cx.fx);
         self.ticks.act(rounds, cx);
         rounds.act(cx);
+        cx.write_batches(rounds.blocks.has_begun());
         cx.health.act(&cx.peers, &mut cx.fx);
         // The executor drops a commit that a superseded committee has forged. One that takes long may
         // wait for a part of the log of references, which the executor needs peers for.

@@ -34,6 +34,7 @@ impl Replica {
         let closed = self.rounds.take().filter(|_| blocks == 1);
         let committed = closed.as_ref().and_then(|closed| closed.blocks.get(&tip.hash));
         let expired = cx.batch_store.advance(open, committed.map(Arc::as_ref));
+        cx.advance_recording(open, committed.map(Arc::as_ref));
         cx.watch_for_lost_time();
         let took = cx.fx.now.saturating_sub(std::mem::replace(&mut cx.peers.opened, cx.fx.now));
         let from_ms = closed.as_ref().map(|closed| closed.calendar(cx).earliest_ms);

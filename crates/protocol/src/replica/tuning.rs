@@ -21,15 +21,22 @@ pub struct Tuning {
     pub keeps: Option<usize>,
     /// The longest round trip to a near peer.
     pub reach: Option<Duration>,
-    /// The fewest bytes of batches that are put in the signing record before a draft names them.
+    /// The fewest bytes of batches that are put on disk before a draft names them.
     pub recorded_ahead: Option<usize>,
     /// Whether votes have connections and a thread of their own (journal/vote-links.md).
     pub vote_links: Option<bool>,
+    /// Whether batches are written by a thread and to files of their own, as by default. Otherwise they go
+    /// into the signing record, and votes queue behind them (journal/batch-files.md).
+    pub batch_file: Option<bool>,
 }
 
 impl Tuning {
     pub fn has_vote_links(self) -> bool {
         self.vote_links.unwrap_or(true)
+    }
+
+    pub fn has_batch_files(self) -> bool {
+        self.batch_file.unwrap_or(true)
     }
 
     /// A node exchanges a message an item with its own column, and about three a phase with a relay

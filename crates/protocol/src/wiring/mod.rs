@@ -12,12 +12,13 @@ use std::sync::Arc;
 
 use keyturn_chain::ValidatorId;
 use keyturn_crypto::Keyring;
-use keyturn_storage::ChainReader;
+use keyturn_storage::{BatchLog, ChainReader};
 
 pub use self::takeover::Waited;
 use crate::executor::{self, Committed, Job, Output, Slice};
 use crate::{
-    Check, Consensus, Event, Gated, Input, Message, Outgoing, Peer, Ready, Released, To, sync,
+    BatchWrite, Check, Consensus, Event, Gated, Input, Message, Outgoing, Peer, Ready, Released,
+    To, sync,
 };
 
 /// Work for one part of a node. Each part must get its mail in the order in which it was posted.
@@ -29,6 +30,8 @@ pub enum Mail {
     Replica(Input),
     /// For [`Gated::persist`], and then [`route_released`]. Requests that queue up may be merged.
     Log(Gated),
+    /// For [`write_batches`].
+    Batches(BatchWrite),
     /// For [`run_checks`].
     Checks(Vec<Check>),
     /// For the executor, whose outputs go to [`route_output`].
@@ -99,13 +102,14 @@ pub fn route_message(peer: Peer, message: Message, mut post: impl FnMut(Mail)) {
 /// Routes what the replica asks for. Messages go first, since on one core each part that is woken
 /// before them would delay them.
 pub fn route_ready(ready: Ready, mut post: impl FnMut(Mail)) {
-    let Ready { gated, outbox, checks, tasks, events } = ready;
+    let Ready { gated, batches, outbox, checks, tasks, events } = ready;
     if !outbox.is_empty() {
         post(Mail::Send(outbox));
     }
     if let Some(gated) = gated {
         post(Mail::Log(gated));
     }
+    batches.into_iter().map(Mail::Batches).for_each(&mut post);
     if !checks.is_empty() {
         post(Mail::Checks(checks));
     }
@@ -156,6 +160,14 @@ pub fn route_keys(keyring: Keyring, pledged: Keyring, mut post: impl FnMut(Mail)
 
 pub fn run_checks(checks: Vec<Check>, post: impl FnMut(Mail)) {
     Check::run_all(checks).into_iter().map(Mail::Replica).for_each(post);
+}
+
+pub fn write_batches(
+    write: BatchWrite,
+    log: &mut impl BatchLog,
+    mut post: impl FnMut(Mail),
+) -> io::Result<()> {
+    write.persist(log).map(|written| post(Mail::Replica(Input::Written(written))))
 }
 
 pub fn run_verifier(slice: Slice, mut post: impl FnMut(Mail)) {

@@ -13,7 +13,7 @@ use keyturn_storage::{Record, Recovered};
 use keyturn_verdict::SeatIds;
 
 use super::mark::Mark;
-use super::{KIND, SigningRecord};
+use super::{SigningRecord, parse_preamble};
 use crate::frame::Preamble;
 use crate::label::FileId;
 use crate::{Coverage, Found, Label, ValueFile};
@@ -129,7 +129,7 @@ impl SigningRecord {
     /// also condemn the next record, if a crash came before that had its own.
     fn condemn(data: &Path) -> io::Result<()> {
         let path = Self::path(data);
-        let preamble = Preamble::parse(&path, KIND, &Preamble::bytes_of(&path)?)?;
+        let preamble = parse_preamble(&path, &Preamble::bytes_of(&path)?)?;
         let mark = Mark::new(data, preamble.map(|it| it.owner).unwrap_or_default());
         mark.write(u64::MAX).and_then(|()| mark.sync())
     }

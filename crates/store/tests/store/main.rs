@@ -1,5 +1,6 @@
 //! The files, held against crashes and damage.
 
+mod batches;
 mod chain;
 mod crashes;
 mod damage;

@@ -136,7 +136,13 @@ impl Simulation {
     /// Of what was being written, a prefix survives.
     fn crash(&mut self, machine: usize, silently: bool) {
         if let Some(process) = &mut self.machines[machine].process {
-            if let Some(gated) = process.queues.log.take().filter(|_| self.rng.percent(50)) {
+            let (gated, write) = (process.queues.log.take(), process.queues.batches.take());
+            if let Some(write) = write.filter(|_| self.rng.percent(50)) {
+                let log = &mut self.machines[machine].disk.log;
+                log.tear_after = Some(self.rng.index(4));
+                write.persist(log).expect_err("it is torn");
+            }
+            if let Some(gated) = gated.filter(|_| self.rng.percent(50)) {
                 self.machines[machine].disk.log.tear_after = Some(self.rng.index(4));
                 self.persist(machine, gated);
             }

@@ -73,6 +73,8 @@ pub struct Simulation {
     pub(super) finding: Option<Finding>,
     /// The actions that wait for their time.
     pub(super) pending_calls: usize,
+    /// These threads of these machines run only when they are told to.
+    pub(super) held_threads: Vec<(usize, Thread)>,
     dates: dates::Dates,
     /// It spares each disk a tree and an index of its own over the same references.
     references: Pool,
@@ -156,6 +158,7 @@ impl Simulation {
             aftershock: None,
             finding: None,
             pending_calls: 0,
+            held_threads: Vec::new(),
             dates: dates::Dates::new(seed),
             references: Pool::default(),
             mesh: Mesh::default(),

@@ -13,6 +13,7 @@ use keyturn_crypto::Hash;
 use keyturn_mempool::Limits;
 
 use super::Context;
+use super::recording::Ticket;
 use crate::{BatchRef, Block, Lack, Task, Verdict};
 
 #[derive(Debug, Default)]
@@ -27,6 +28,8 @@ struct KnownBlock {
     lacking: usize,
     lacking_since: Option<Duration>,
     asked: BTreeSet<ValidatorId>,
+    /// Once its batches are on their way to the disk.
+    ticket: Option<Ticket>,
     recorded: bool,
     executing: bool,
     verdict: Option<Verdict>,
@@ -46,9 +49,6 @@ struct Incomplete {
 #[derive(Debug, Default)]
 pub struct Blocks {
     known: BTreeMap<Hash, KnownBlock>,
-    recorded_batches: BTreeSet<Hash>,
-    /// The bytes of those that were recorded before any leader named them.
-    bytes_ahead: usize,
     /// The lanes that this node pulled batches of.
     pulled_lanes: BTreeSet<ValidatorId>,
     /// The last round whose leader's draft was taken up, and when the executor was done with it.

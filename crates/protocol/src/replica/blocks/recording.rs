@@ -1,17 +1,14 @@
 //! Has blocks executed, and puts them and their batches on disk before this node votes for them.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Ballot, Round, ValidatorId};
 use keyturn_consensus::VoteSet;
 use keyturn_crypto::Hash;
-use keyturn_ledger::Batch;
 
-use super::Blocks;
+use super::{Blocks, KnownBlock};
 use crate::replica::Context;
-use crate::replica::tuning::RECORDED_AHEAD_BYTES;
-use crate::{Record, Task, Verdict};
+use crate::{Block, Record, Task, Verdict};
 
 impl Blocks {
     /// Has a justified proposal's block executed, and put on disk if this node `votes`. Returns
@@ -34,22 +31,37 @@ impl Blocks {
             known.executing = false;
         }
         let is_valid = known.verdict.map(|verdict| verdict == Verdict::Valid);
-        if known.executing && (known.recorded || !votes || is_valid == Some(false)) {
-            return is_valid;
+        let is_to_record = votes && is_valid != Some(false);
+        if !known.executing || (is_to_record && known.ticket.is_none()) {
+            let (block, batches) = self.gather(hash, Some(proposer), vote_set, cx)?;
+            let known = self.known.entry(hash).or_default();
+            // The write runs beside the execution.
+            known.ticket =
+                known.ticket.or_else(|| is_to_record.then(|| cx.record_batches(&batches)));
+            if !std::mem::replace(&mut known.executing, true) {
+                cx.fx.task(Task::Execute { block, batches, is_prepared });
+            }
         }
-        let (block, batches) = self.gather(hash, Some(proposer), vote_set, cx)?;
-        let is_writing = votes && self.record_batches(&batches, vote_set, cx);
-        let known = self.known.entry(hash).or_default();
-        // The write runs beside the execution, and the prepare vote queues behind it. If the
-        // batches are on disk already, the block shares the vote's sync.
-        let is_due = is_writing || (votes && is_valid == Some(true));
-        if is_due && !std::mem::replace(&mut known.recorded, true) {
+        is_valid.filter(|is_valid| !(votes && *is_valid) || self.record(hash, cx))
+    }
+
+    /// Has the known block `hash` and its batches put on disk, if they are all here. Returns whether a vote
+    /// that is asked for now finds them there. The block itself shares that vote's sync.
+    pub fn record(&mut self, hash: Hash, cx: &mut Context) -> bool {
+        let Some(KnownBlock { block: Some(block), ticket, recorded, .. }) =
+            self.known.get_mut(&hash)
+        else {
+            return false;
+        };
+        let write = |cx: &mut Context, block: &Block| {
+            cx.batch_store.all_of(block).map(|batches| cx.record_batches(&batches))
+        };
+        *ticket = ticket.or_else(|| write(cx, block));
+        let is_served = ticket.is_some_and(|ticket| cx.recording.has_served(ticket));
+        if is_served && !std::mem::replace(recorded, true) {
             cx.fx.record(Record::Block(block.clone()));
         }
-        if !std::mem::replace(&mut known.executing, true) {
-            cx.fx.task(Task::Execute { block, batches, is_prepared });
-        }
-        is_valid
+        is_served
     }
 
     /// Does the slow part of [`Self::execute`] on `leader`'s draft, while it builds its block.
@@ -71,48 +83,8 @@ impl Blocks {
         };
         self.speculated = Some((round, Duration::MAX));
         if votes {
-            self.record_batches(&batches, vote_set, cx);
+            cx.record_batches(&batches);
         }
         cx.fx.task(Task::Speculate { height, round, batches });
-    }
-
-    /// Records the batches that the next draft will probably name, so that the prepare vote need not wait
-    /// for them. It stops at the first draft, since votes would queue behind further writes, and at a
-    /// block's bytes, which a faulty leader could have this node write anyway.
-    pub fn record_ahead(&mut self, vote_set: &VoteSet, cx: &mut Context) {
-        if self.has_begun() {
-            return;
-        }
-        let fresh = cx.batch_store.waiting().filter(|batch| {
-            batch.height() <= vote_set.height && !self.recorded_batches.contains(&batch.hash())
-        });
-        let (room, mut bytes) = (cx.limits.block - self.bytes_ahead, 0);
-        let fresh = Vec::from_iter(
-            fresh
-                .take_while(|batch| {
-                    let fits = bytes + batch.bytes() as usize <= room;
-                    bytes += if fits { batch.bytes() as usize } else { 0 };
-                    fits
-                })
-                .cloned(),
-        );
-        if bytes >= cx.tuning.recorded_ahead.unwrap_or(RECORDED_AHEAD_BYTES) {
-            self.bytes_ahead += bytes;
-            self.record_batches(&fresh, vote_set, cx);
-        }
-    }
-
-    /// Returns whether any of them was not in the record yet.
-    fn record_batches(
-        &mut self,
-        batches: &[Arc<Batch>],
-        vote_set: &VoteSet,
-        cx: &mut Context,
-    ) -> bool {
-        let before = self.recorded_batches.len();
-        for batch in batches.iter().filter(|batch| self.recorded_batches.insert(batch.hash())) {
-            cx.fx.record(Record::Batch(vote_set.height, batch.clone()));
-        }
-        self.recorded_batches.len() > before
     }
 }

@@ -12,12 +12,13 @@ use crate::broadcast::{Haste, Item, Phase};
 use crate::effects::to;
 use crate::replica::Context;
 use crate::replica::tuning::{LANE_PATIENCE, lane_patience, silence};
-use crate::{BatchRef, Block, Consensus, Draft, Record, Task, To};
+use crate::{BatchRef, Block, Consensus, Draft, Task, To};
 
 impl Rounds {
     pub(super) fn propose(&mut self, cx: &mut Context) {
         let (height, round) = (self.vote_set.height, self.round);
         let leader = self.leader(round);
+        self.propose_built(cx);
         let is_early = self.calendar(cx).is_hurried() && !self.expects_commit;
         if Some(leader) != cx.me
             || self.building == Some(round)
@@ -27,9 +28,13 @@ impl Rounds {
             return;
         }
         let held = &self.vote_set.certificates;
-        let at_hand = |it: Proposal| Some((it.prepared, self.blocks.get(&it.block)?.clone()));
-        if let Some((prepared, block)) = cx.core.earlier_proposals().into_iter().find_map(at_hand) {
-            self.sign_proposal(block, prepared, cx);
+        let is_at_hand = |it: &Proposal| {
+            self.blocks.get(&it.block).is_some_and(|block| cx.batch_store.all_of(block).is_some())
+        };
+        if let Some(earlier) = cx.core.earlier_proposals().into_iter().find(is_at_hand) {
+            if self.blocks.record(earlier.block, cx) {
+                self.step(CoreInput::Propose(Proposal { round, ..earlier }), cx);
+            }
         } else if !cx.core.is_decided()
             && held.skips_between(None, round)
             && (is_early || has_waited_for_lanes(cx))
@@ -48,7 +53,7 @@ impl Rounds {
             let dating = calendar.dating(round, has_failed);
             let holds_payments = calendar.holds_payments() || calendar.backdates(dating);
             candidates.retain(|batch| !holds_payments || batch.transfers.is_empty());
-            self.building = Some(round);
+            (self.building, self.built) = (Some(round), None);
             cx.fx.task(Task::Build { height, round, dating, candidates });
         }
     }
@@ -71,6 +76,8 @@ impl Rounds {
     /// Tells the peers which batches the block will name, so that they execute it while this node does.
     pub fn on_drafted(&mut self, round: Round, batches: &[BatchRef], cx: &mut Context) {
         if round == self.round {
+            let held = batches.iter().filter_map(|named| cx.batch_store.get(&named.hash));
+            cx.record_batches(&Vec::from_iter(held.cloned()));
             let (height, late_us) = (self.vote_set.height, cx.pacemaker.late_us(cx.fx.now));
             let batches = batches.iter().map(|named| short(named.hash)).collect();
             let draft = Draft { height, round, batches, late_us };
@@ -92,22 +99,26 @@ impl Rounds {
     }
 
     pub fn on_built(&mut self, block: Arc<Block>, cx: &mut Context) {
-        let built = (block.header.height, block.header.round);
-        if built == (self.vote_set.height, self.round)
-            && self.building == Some(self.round)
-            && cx.core.may_propose()
-            && !cx.core.is_decided()
-        {
-            self.sign_proposal(block, None, cx);
+        let (height, hash) = (self.vote_set.height, block.header.hash());
+        if block.header.height == height && self.building == Some(block.header.round) {
+            let fits = self.blocks.add(hash, block, height, cx.limits);
+            assert!(fits, "a leader builds its block within the limits");
+            self.built = Some(hash);
+            self.propose_built(cx);
         }
     }
 
-    fn sign_proposal(&mut self, block: Arc<Block>, prepared: Option<Round>, cx: &mut Context) {
-        let hash = block.header.hash();
-        let fits = self.blocks.add(hash, block.clone(), self.vote_set.height, cx.limits);
-        assert!(fits, "a leader builds its block within the limits");
-        cx.fx.record(Record::Block(block));
-        self.step(CoreInput::Propose(Proposal { round: self.round, block: hash, prepared }), cx);
+    fn propose_built(&mut self, cx: &mut Context) {
+        let round = self.round;
+        if let Some(block) = self.built
+            && self.building == Some(round)
+            && cx.core.may_propose()
+            && !cx.core.is_decided()
+            && self.blocks.record(block, cx)
+        {
+            self.built = None;
+            self.step(CoreInput::Propose(Proposal { round, block, prepared: None }), cx);
+        }
     }
 }
 

@@ -64,6 +64,8 @@ pub struct Rounds {
     /// The first valid proposal of each round.
     proposals: BTreeMap<Round, Offered>,
     building: Option<Round>,
+    /// The block that this node has built in that round, until its batches are on disk.
+    built: Option<Hash>,
     /// This node's draft, until its proposal follows.
     draft: Option<Draft>,
     /// Whether some lanes have cut.
@@ -89,6 +91,7 @@ impl Rounds {
             expects_commit: false,
             proposals: BTreeMap::new(),
             building: None,
+            built: None,
             draft: None,
             has_cuts: false,
             gave_up: None,
@@ -367,9 +370,6 @@ impl Rounds {
                     cx,
                 );
                 self.propose(cx);
-                if votes {
-                    self.blocks.record_ahead(&self.vote_set, cx);
-                }
                 Outlook::NoProposal
             }
         };

@@ -108,6 +108,7 @@ impl Node<'_> {
                 self.work(thread, Duration::ZERO, Some(verdicts));
             }
             Thread::Log => self.run_log(),
+            Thread::Batches => self.write_batches(),
             Thread::Executor => self.run_executor(),
             Thread::Verifier => {
                 let verify = |slice| Effect::mail(|post| wiring::run_verifier(slice, post));
@@ -265,6 +266,17 @@ impl Node<'_> {
         }
         let released = Effect::mail(|post| wiring::route_released(released, post));
         self.work(Thread::Log, costs::WAKE, Some(released));
+    }
+
+    fn write_batches(&mut self) {
+        let Some(write) = self.live().queues.batches.take() else { return };
+        let (bytes, log) = (write.bytes(), &mut self.log);
+        let written = Effect::mail(|post| {
+            wiring::write_batches(write, log, post).expect("memory can be written");
+        });
+        self.work(Thread::Batches, costs::DISK_WRITE.of(bytes), None);
+        self.sync_disk(Thread::Batches, bytes);
+        self.work(Thread::Batches, costs::WAKE, Some(written));
     }
 
     /// Has `thread` pay for what it asked of the chain's disk.

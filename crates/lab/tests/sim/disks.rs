@@ -1,0 +1,97 @@
+//! What waits for which disk.
+
+use std::time::Duration;
+
+use keyturn_chain::{Ballot, Height, Round};
+use keyturn_lab::sim::{Effect, Kind, Rule, Setup, Simulation, Thread};
+use keyturn_protocol::{Consensus, Message, Tuning};
+
+use crate::{ALL, is_commit, running_with};
+
+/// Near validators, which write each batch as it arrives.
+fn writing_ahead() -> Setup {
+    Setup {
+        tuning: Tuning { recorded_ahead: Some(1), ticks: Some(1), ..Tuning::default() },
+        latency: Duration::from_millis(2),
+        outliers: false,
+        ..Setup::new(4)
+    }
+}
+
+/// The first two are so light that they never lead.
+fn with_two_light_ones() -> Simulation {
+    running_with(
+        1,
+        Setup { weights: vec![1, 1, 1000, 1000, 1000], operators: 5, ..writing_ahead() },
+    )
+}
+
+fn has_prepared(network: &Simulation, machine: usize, height: Height) -> bool {
+    network.signed_by(machine, height).iter().any(|it| matches!(it.ballot, Ballot::Prepare(_)))
+}
+
+#[test]
+fn a_prepare_vote_waits_for_its_batches_and_a_commit_vote_does_not() {
+    let mut network = running_with(1, writing_ahead());
+    let (open, leader) = (network.height().next(), network.leader(Round(0)));
+    let slow = (leader + 1) % 4;
+    network.hold(slow, Thread::Batches);
+    let payment = network.pay_at(leader);
+    network.run_until(open);
+    network.run_for(Duration::from_millis(100));
+    assert_eq!(network.outcome_of(payment).map(|(height, _)| height), Some(open));
+    assert!(!has_prepared(&network, slow, open));
+    assert!(network.signed_by(slow, open).iter().any(is_commit));
+}
+
+#[test]
+fn a_leader_proposes_no_block_whose_batches_are_not_on_its_disk() {
+    let mut network = running_with(1, writing_ahead());
+    let (open, leader) = (network.height().next(), network.leader(Round(0)));
+    network.hold(leader, Thread::Batches);
+    network.pay_at(leader);
+    network.run_until(open);
+    let signed = network.signed_by(leader, open);
+    assert!(!signed.iter().any(|it| matches!(it.ballot, Ballot::Propose { .. })), "{signed:?}");
+}
+
+#[test]
+fn a_batch_that_misses_its_block_is_written_once_and_outlasts_a_power_cut_of_all() {
+    let mut network = with_two_light_ones();
+    let (first, late) = (network.height().next(), Effect::Lag(Duration::from_millis(300)));
+    network.impose(Rule::new(0, 2..5, late).of_kinds([Kind::Batch]));
+    let payment = network.pay_at(0);
+    network.run_until(first);
+    let written = network.batch_bytes_written(1, 0);
+    assert!(written > 0 && network.outcome_of(payment).is_none());
+    network.wait_until_voting(0..5);
+
+    network.impose(Rule::lose(ALL, ALL).of_kinds([Kind::Commit]));
+    let open = first.next();
+    network.wait_for(|network| (0..5).all(|it| network.signed_by(it, open).iter().any(is_commit)));
+    assert_eq!(network.batch_bytes_written(1, 0), written);
+    network.cut_power(0..5);
+    network.start(0..5);
+    network.heal();
+    network.run_until(open);
+    assert_eq!(network.outcome_of(payment).map(|(height, _)| height), Some(open));
+}
+
+#[test]
+fn a_lane_whose_batches_no_block_takes_is_soon_written_ahead_no_longer() {
+    let mut network = with_two_light_ones();
+    network.impose(Rule::lose(0, 2..5).of_kinds([Kind::Batch]));
+    network.impose(
+        Rule::lose(0, ALL).only(|it| matches!(it, Message::Consensus(Consensus::Forward(_)))),
+    );
+    let mut written = Vec::new();
+    for _ in 0..2 {
+        for _ in 0..10 {
+            let payment = network.pay_at(0);
+            network.run_until(network.height().next());
+            assert!(network.outcome_of(payment).is_none());
+        }
+        written.push(network.batch_bytes_written(1, 0));
+    }
+    assert!(written[0] > 0 && written[1] == written[0], "{written:?}");
+}
