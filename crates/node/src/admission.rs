@@ -161,6 +161,9 @@ impl AdmissionShell {
             for unproved in self.drive(|admission, _| repeats.answer(admission, block)) {
                 let proofs =
                     self.reader.prove_uses(unproved.sender, unproved.references.clone()).await;
+                if let Ok(Some(proofs)) = &proofs {
+                    self.reader.await_stored(proofs.header.height).await;
+                }
                 self.drive(|admission, _| unproved.answer(admission, proofs));
             }
         }

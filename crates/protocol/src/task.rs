@@ -50,6 +50,8 @@ pub enum Task {
         /// Peers' votes to store in place of the last such, for this node's next start.
         votes: Option<Vec<keyturn_chain::Vote>>,
     },
+    /// From now on, the tip of a [`Task::Commit`] may be announced before it [is stored](Tip::is_stored).
+    OpenEarly,
     /// The peer claims to have committed this height: fetch from it if that is past the tip.
     PeerAt(Peer, Height),
     /// A link is up, or has changed. Until this comes, a peer has the oldest dialect.
@@ -142,8 +144,10 @@ pub enum Done {
         block: Hash,
         verdict: Verdict,
     },
-    /// The chain is durable up to a new tip, by [`Task::Commit`] or by sync. It may skip heights.
+    /// The ledger has reached a new tip, by [`Task::Commit`] or by sync. It may skip heights.
     Advanced(Arc<Tip>),
+    /// The last tip is durable now.
+    Stored,
     /// Sync has stored a committee that begins at this height, beyond the one after the tip.
     LaterCommittee(Height),
     /// The header of the open height is stored already, and is of this block.
@@ -192,4 +196,7 @@ pub struct Tip {
     pub succession: Succession,
     /// The accounts that have got new keys since the last tip.
     pub rekeyed: BTreeSet<AccountId>,
+    /// Whether the chain is durable up to it. If not, nothing may be signed until [`Done::Stored`], or a
+    /// later tip that is. All earlier blocks are durable.
+    pub is_stored: bool,
 }

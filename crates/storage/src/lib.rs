@@ -42,6 +42,8 @@ pub use references::{
 };
 pub use stock::{Stock, within, without};
 
+pub type Syncer = Box<dyn FnOnce() -> io::Result<()> + Send>;
+
 /// How much of the chain a store holds.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Extent {
@@ -278,6 +280,9 @@ pub trait ChainWriter: ChainReader {
 
     /// Makes all writes so far durable.
     fn sync(&mut self) -> io::Result<()>;
+
+    /// [`Self::sync`], for another thread. No header, body or certificate may be added until it has ended.
+    fn syncer(&self) -> Syncer;
 
     /// Starts a snapshot, which replaces any other of its height once it is finished. Its header
     /// is durable by now. A download that it has overtaken is dropped.

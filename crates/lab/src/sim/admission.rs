@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keyturn_api::{ApiError, ErrorCode, Progress};
 use keyturn_chain::{Genesis, Height, Order, Transfer};
-use keyturn_mempool::admission::{Admission, Client, RequestId, Unproved};
+use keyturn_mempool::admission::{Admission, Client, Lookups, RequestId, Unproved};
 use keyturn_protocol::Input;
 use keyturn_protocol::executor::{Committed, Shared};
 use keyturn_protocol::wiring::admission::{self as wiring, CHECKED_AT_ONCE, Dispatch};
@@ -23,6 +23,8 @@ pub struct AdmissionShell<T> {
     window_blocks: u64,
     requests: BTreeMap<RequestId, T>,
     blocks: BTreeMap<Height, Arc<Committed>>,
+    /// They wait while the ledger's block is not synced, as the node's reads of that block do.
+    lookups: Vec<Lookups>,
 }
 
 pub enum Outcome<T> {
@@ -38,8 +40,8 @@ pub fn client() -> Client {
 impl<T: Clone> AdmissionShell<T> {
     pub fn new(genesis: &Genesis, ledger: Shared, chain: MemoryChain) -> Self {
         let (admission, window_blocks) = (Admission::new(genesis), genesis.window_blocks);
-        let (requests, blocks) = Default::default();
-        Self { admission, ledger, chain, window_blocks, requests, blocks }
+        let (requests, blocks, lookups) = Default::default();
+        Self { admission, ledger, chain, window_blocks, requests, blocks, lookups }
     }
 
     /// The results count the payments of `transfers`, in order.
@@ -88,9 +90,12 @@ impl<T: Clone> AdmissionShell<T> {
             });
             // The simulator has no barrier for reads, so a node takes its own ledger for current.
             self.admission.confirmed(doubted, Ok(()));
-            if lookups.is_empty() {
-                return outcomes;
-            }
+            self.lookups.extend(Some(lookups).filter(|it| !it.is_empty()));
+            let is_stored = || {
+                let tip = wiring::look_at(&self.ledger, |applied| applied.height);
+                tip.map_or(true, |tip| self.chain.is_synced(tip))
+            };
+            let Some(lookups) = self.lookups.pop_if(|_| is_stored()) else { return outcomes };
             let places = lookups.payments().map(|(_, order)| self.find(order)).collect();
             for repeats in lookups.found(&mut self.admission, places) {
                 let block = self.block(repeats.height);

@@ -230,7 +230,10 @@ impl Simulation {
     /// Audits the honest disks of `group`, and looks for every acknowledged payment.
     pub(super) fn verify(&self, group: Group) -> Verdict {
         (self.honest() & group).try_for_each(|machine| {
-            self.judge.audit(&self.machines[machine].disk.chain)?;
+            let chain = &self.machines[machine].disk.chain;
+            // The judge knows of a block only once some disk has synced it.
+            let is_storing = self.process(machine).is_some_and(|it| it.unstored.is_some());
+            self.judge.audit(&if is_storing { chain.backup() } else { chain.clone() })?;
             self.check_acknowledgements(machine)
         })
     }

@@ -1,15 +1,15 @@
 //! A simulated machine, and the node process that it runs.
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Checkpoint, Committee, Height, Transfer, ValidatorId};
 use keyturn_crypto::{Keyring, ProtocolVersion, Signer};
 use keyturn_protocol::executor::Executor;
-use keyturn_protocol::{Dialect, Replica, Status};
+use keyturn_protocol::{Dialect, Replica, Status, Tip};
 use keyturn_storage::ChainReader;
 
-use super::Group;
 use super::admission::AdmissionShell;
 use super::disk::Disk;
 use super::liar::Liar;
@@ -17,6 +17,7 @@ use super::operators::Operator;
 use super::queues::Queues;
 pub use super::queues::Thread;
 use super::world::{Remote, SharedSigner};
+use super::{Group, Setup};
 
 /// All that outlives a process.
 pub struct Machine {
@@ -79,8 +80,10 @@ pub struct Process {
     /// When each thread next runs.
     pub due: [Option<Duration>; Thread::ALL.len()],
     pub status: Status,
-    /// The last height that its executor announced.
+    /// The last height that its executor announced as stored.
     pub height: Height,
+    /// A tip that it has announced early, and not yet as stored. The judge learns of it only then.
+    pub unstored: Option<Arc<Tip>>,
     /// The committees by whose keys it proves itself and knows its peers.
     pub committees: Vec<Committee>,
     pub advanced_at: Duration,
@@ -163,11 +166,12 @@ impl Clock {
 }
 
 impl Thread {
-    pub fn usual_delay(self) -> Duration {
+    pub fn usual_delay(self, setup: &Setup) -> Duration {
         Duration::from_micros(match self {
             Self::Net | Self::Data => 500,
             Self::Checks | Self::Verifier | Self::Api => 3_000,
             Self::Log | Self::Batches | Self::Executor | Self::Serve => 8_000,
+            Self::Store => return setup.sync_time,
             Self::Upkeep => 400_000,
         })
     }

@@ -18,6 +18,7 @@ pub enum Thread {
     Checks,
     Log,
     Batches,
+    Store,
     Executor,
     Verifier,
     Serve,
@@ -26,12 +27,13 @@ pub enum Thread {
 }
 
 impl Thread {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 11] = [
         Self::Net,
         Self::Data,
         Self::Checks,
         Self::Log,
         Self::Batches,
+        Self::Store,
         Self::Executor,
         Self::Verifier,
         Self::Serve,
@@ -47,6 +49,8 @@ pub struct Queues<R> {
     pub checks: Vec<Check>,
     pub log: Option<Gated>,
     pub batches: Option<BatchWrite>,
+    /// The executor has itself ended any earlier one.
+    pub store: Option<executor::Syncing>,
     pub executor: Vec<executor::Input>,
     pub slice: Option<executor::Slice>,
     pub serve: Vec<(Peer, sync::Request)>,
@@ -65,6 +69,7 @@ impl<R> Queues<R> {
             checks,
             log,
             batches: None,
+            store: None,
             executor,
             slice,
             serve,
@@ -79,6 +84,7 @@ impl<R> Queues<R> {
         match thread {
             Thread::Log => self.log.is_some(),
             Thread::Batches => self.batches.is_some(),
+            Thread::Store => self.store.is_some(),
             _ => false,
         }
     }
@@ -94,6 +100,7 @@ impl<R> Queues<R> {
                 let earlier = self.batches.replace(write);
                 (Thread::Batches, assert!(earlier.is_none(), "writes come one at a time"))
             }
+            Mail::Store(syncing) => (Thread::Store, self.store = Some(syncing)),
             Mail::Executor(input) => (Thread::Executor, self.executor.push(input)),
             Mail::Verifier(slice) => {
                 let earlier = self.slice.replace(slice);

@@ -44,6 +44,7 @@ impl Simulation {
             },
             latency: Duration::from_millis(rng.one_of([2, 20, 40, 40, 120])),
             outliers: true,
+            sync_time: Duration::from_millis([0, 8, 60][seed.0 as usize % 3]),
             tuning: Tuning {
                 columns: Some(rng.one_of([1, 1, 2, 3, 3, 4])),
                 ticks: Some(rng.one_of([1, 2, 2, 4])),
@@ -52,6 +53,7 @@ impl Simulation {
                 vote_links: Some(seed.0 % 5 != 2),
                 recorded_ahead: (seed.0 % 4 == 3).then_some(1),
                 batch_file: Some(seed.0 % 5 != 4),
+                early_opening: Some(seed.0 % 7 != 6),
             },
             piles_up: rng.percent(25),
             trace,

@@ -31,6 +31,8 @@ pub struct Setup {
     pub latency: Duration,
     /// Whether a message or a thread now and then takes several times as long as usual.
     pub outliers: bool,
+    /// The longest that the sync of a committed block usually takes.
+    pub sync_time: Duration,
     pub tuning: Tuning,
     /// Whether a seeded run draws a standby, pruning, lost disks and lost keys together.
     pub piles_up: bool,
@@ -76,6 +78,7 @@ impl Setup {
             schemes: Schemes::StandIn,
             latency: Duration::from_millis(40),
             outliers: true,
+            sync_time: Duration::ZERO,
             tuning: Tuning::default(),
             piles_up: false,
             trace: Trace::Nothing,

@@ -13,7 +13,7 @@ use keyturn_protocol::Tuning;
 use super::machine::Thread;
 use super::{Finding, Group, Promise, Seed, Setup, Simulation};
 
-const DISKS: [Thread; 2] = [Thread::Log, Thread::Batches];
+const DISKS: [Thread; 3] = [Thread::Log, Thread::Batches, Thread::Store];
 /// In this time, all that needs no disk has happened.
 const SETTLING: Duration = Duration::from_millis(40);
 const PATIENCE: Duration = Duration::from_secs(60);

@@ -6,7 +6,7 @@ use keyturn_chain::{Ballot, Height, Round};
 use keyturn_lab::sim::{Effect, Kind, Rule, Setup, Simulation, Thread};
 use keyturn_protocol::{Consensus, Message, Tuning};
 
-use crate::{ALL, is_commit, running_with};
+use crate::{ALL, is_commit, running_with, tap};
 
 /// Near validators, which write each batch as it arrives.
 fn writing_ahead() -> Setup {
@@ -94,4 +94,45 @@ fn a_lane_whose_batches_no_block_takes_is_soon_written_ahead_no_longer() {
         written.push(network.batch_bytes_written(1, 0));
     }
     assert!(written[0] > 0 && written[1] == written[0], "{written:?}");
+}
+
+#[test]
+fn a_leader_drafts_while_the_last_block_is_being_stored_and_signs_only_afterwards() {
+    let mut network = running_with(1, writing_ahead());
+    let (stored, sent) = (network.height(), tap(&mut network));
+    let (unstored, open) = (stored.next(), stored + 2);
+    network.hold(0..4, Thread::Store);
+    let payment = network.pay_at(0);
+    let is_draft =
+        |it: &Message| matches!(it, Message::Consensus(Consensus::Draft(it)) if it.height == open);
+    network.wait_for(|_| sent.borrow().iter().any(is_draft));
+    network.run_for(Duration::from_millis(100));
+    for machine in 0..4 {
+        assert_eq!(network.signed_by(machine, open), []);
+        assert_eq!(network.status(machine).open_height, unstored);
+    }
+    assert_eq!((network.height(), network.outcome_of(payment)), (stored, None));
+
+    network.let_threads_go();
+    network.run_until(open);
+    assert_eq!(network.header_at(open).round, Round(0));
+    assert_eq!(network.outcome_of(payment).map(|(height, _)| height), Some(unstored));
+}
+
+#[test]
+fn a_power_cut_of_all_between_opening_and_storing_needs_no_operator() {
+    for seed in 0..8 {
+        let mut network = running_with(seed, writing_ahead());
+        let unstored = network.height().next();
+        network.hold(0..4, Thread::Store);
+        let payment = network.pay_at(0);
+        // They give up on the next height's first round meanwhile.
+        network.run_for(Duration::from_secs(4));
+        network.cut_power(0..4);
+        network.let_threads_go();
+        network.start(0..4);
+        network.run_until(unstored + 3);
+        assert_eq!(network.outcome_of(payment).map(|(height, _)| height), Some(unstored));
+        network.audit();
+    }
 }

@@ -109,7 +109,12 @@ impl App {
         let (passed, barrier) = oneshot::channel();
         self.handle.inbox.push(Command::Read(passed));
         let patience = BARRIER_PATIENCE + NEAR_BLOCKS * self.block_time();
-        match tokio::time::timeout(patience.min(MOST_BARRIER_PATIENCE), barrier).await {
+        let stored = async {
+            let present = barrier.await?;
+            self.reader.await_stored(present).await;
+            Ok::<_, oneshot::error::RecvError>(present)
+        };
+        match tokio::time::timeout(patience.min(MOST_BARRIER_PATIENCE), stored).await {
             Ok(Ok(present)) if self.reader.tip()? >= present => Ok(present),
             // Sync has put the ledger back to an older snapshot.
             Ok(Ok(present)) => Err(self.lacks(present)),

@@ -149,6 +149,14 @@ impl Reader {
         }
     }
 
+    /// The ledger shows a block while it is being synced. This waits for that, if it is the one at `height`.
+    pub async fn await_stored(&self, height: Height) {
+        let mut view = self.shared.handle.view.clone();
+        drop(
+            view.wait_for(|it| it.status.open_height != height || height == Height::GENESIS).await,
+        );
+    }
+
     /// Runs slow work, such as a read from disk.
     pub async fn slowly<T: Send + 'static>(
         &self,
@@ -191,6 +199,7 @@ impl Reader {
         read: impl FnOnce(&ChainStore) -> io::Result<Option<T>> + Send + 'static,
     ) -> Result<T, ApiError> {
         self.require_committed(what, height)?;
+        self.await_stored(height).await;
         self.slowly(Effort::LEAST, read).await?.ok_or_else(|| lacks(what, height))
     }
 
@@ -201,6 +210,7 @@ impl Reader {
         read: impl FnOnce(&ChainStore) -> io::Result<Option<T>> + Send + 'static,
     ) -> Result<T, ApiError> {
         self.require_committed("body", height)?;
+        self.await_stored(height).await;
         self.slowly(Effort::MOST, read).await?.ok_or_else(|| lacks("body", height))
     }
 

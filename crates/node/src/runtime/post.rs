@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use keyturn_mesh::Encoded;
-use keyturn_protocol::executor::{self, Committed};
+use keyturn_protocol::executor::{self, Committed, Syncing};
 use keyturn_protocol::wiring::{Chore, Mail};
 use keyturn_protocol::{BatchWrite, Check, Event, Gated, Peer};
 use tokio::sync::broadcast;
@@ -28,6 +28,7 @@ pub struct Post {
     inbox: Inbox,
     log: Sender<Gated>,
     batches: Sender<BatchWrite>,
+    store: Sender<Syncing>,
     checks: Sender<Vec<Check>>,
     executor: Sender<(executor::Input, usize)>,
     verifier: SliceQueue,
@@ -41,6 +42,7 @@ pub struct Post {
 pub struct Receivers {
     pub log: Receiver<Gated>,
     pub batches: Receiver<BatchWrite>,
+    pub store: Receiver<Syncing>,
     pub checks: Receiver<Vec<Check>>,
     /// Each input comes with the bytes that it adds to the backlog.
     pub executor: Receiver<(executor::Input, usize)>,
@@ -53,11 +55,12 @@ impl Post {
     pub fn new(inbox: Inbox) -> (Self, Receivers) {
         let (log, checks, executor) = (mpsc::channel(), mpsc::channel(), mpsc::channel());
         let (verifier, serve, upkeep) = (SliceQueue::default(), mpsc::channel(), mpsc::channel());
-        let batches = mpsc::channel();
+        let (batches, store) = (mpsc::channel(), mpsc::channel());
         let post = Self {
             inbox,
             log: log.0,
             batches: batches.0,
+            store: store.0,
             checks: checks.0,
             executor: executor.0,
             verifier: verifier.clone(),
@@ -69,7 +72,19 @@ impl Post {
         };
         let (log, checks, executor) = (log.1, checks.1, executor.1);
         let (serve, upkeep) = (serve.1, upkeep.1);
-        (post, Receivers { log, batches: batches.1, checks, executor, verifier, serve, upkeep })
+        (
+            post,
+            Receivers {
+                log,
+                batches: batches.1,
+                store: store.1,
+                checks,
+                executor,
+                verifier,
+                serve,
+                upkeep,
+            },
+        )
     }
 
     /// Carries all that `route` posts. The replica's thread gets its share at once, for one wake-up,
@@ -83,6 +98,7 @@ impl Post {
             Mail::Replica(input) => commands.push(Command::Input(input)),
             Mail::Log(gated) => drop(self.log.send(gated)),
             Mail::Batches(write) => drop(self.batches.send(write)),
+            Mail::Store(syncing) => drop(self.store.send(syncing)),
             Mail::Checks(checks) => drop(self.checks.send(checks)),
             Mail::Executor(input) => drop(self.executor.send((input, 0))),
             Mail::Verifier(slice) => self.verifier.push(slice),

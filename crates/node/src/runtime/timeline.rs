@@ -24,6 +24,8 @@ pub struct Timeline {
     /// The peers that have relayed batches to this node, and those to which it has.
     relays: BTreeSet<u32>,
     subscribers: BTreeSet<u32>,
+    /// That of the block before, with its height, until that is stored.
+    unstored: Option<(u64, Box<Self>)>,
 }
 
 fn is_on() -> bool {
@@ -65,7 +67,15 @@ impl Timeline {
             Input::Done(Done::Drafted { .. }) => "sent_draft",
             Input::Done(Done::Speculated { .. }) => "speculated",
             Input::Done(Done::Executed { .. }) => "executed",
+            Input::Done(Done::Advanced(tip)) if !tip.is_stored => {
+                self.note("opened_next", now);
+                return self.unstored = Some((tip.height.0, std::mem::take(self).into()));
+            }
             Input::Done(Done::Advanced(tip)) => return self.log(now, tip.height.0),
+            Input::Done(Done::Stored) => {
+                let unstored = self.unstored.take().into_iter();
+                return unstored.for_each(|(height, mut block)| block.log(now, height));
+            }
             _ => return,
         };
         self.note(step, now);

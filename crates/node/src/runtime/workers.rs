@@ -74,6 +74,14 @@ pub fn start(
         shell.run(executor, &queues.executor, inbox)
     })?;
     let own = post.clone();
+    process::spawn("store", Priority::Normal, inbox, move |_| {
+        queues
+            .store
+            .iter()
+            .for_each(|syncing| wiring::run_store(&syncing, |it| own.batch(|post| post(it))));
+        Ok(())
+    })?;
+    let own = post.clone();
     process::spawn("log", Priority::Normal, inbox, move |_| {
         run_log((guard, record), &counters, &queues.log, &own)
     })?;

@@ -10,7 +10,8 @@ use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 use super::loading::{LoadStep, Loading, Reach, damage_or_stop};
 use super::logging::Logging;
 use super::snapshots::{self, Snapshots};
-use super::{Applied, Chain, Committed, Failure, Output, Reached, Shared, Stop};
+use super::{Applied, Chain, Committed, Failure, Output, Reached, Shared, Stop, Syncing};
+use crate::Done;
 use keyturn_storage::{Proofs, ReferenceLog};
 
 pub(crate) struct AppliedState {
@@ -312,6 +313,17 @@ impl AppliedState {
         }
         self.snapshots.replace_if_lost(chain, &mut applied.state);
         Ok(work)
+    }
+
+    /// The blocks that are applied, and have not been told of.
+    pub fn unsettled(&self) -> &[Arc<Committed>] {
+        &self.unsettled
+    }
+
+    /// As [`Self::settle`], for another thread to do. It tells the replica too.
+    pub fn settle_apart(&mut self, chain: &mut Chain) -> Result<Syncing, Stop> {
+        let blocks = self.unsettled.drain(..).map(Output::Committed);
+        Ok(chain.sync_apart(blocks.chain([Output::Done(Done::Stored)]).collect())?)
     }
 
     /// Makes all blocks so far durable, and only then tells of them.

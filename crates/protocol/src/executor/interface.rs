@@ -10,7 +10,7 @@ use keyturn_crypto::{Hash, Keyring, ProtocolVersion, Suite};
 use keyturn_ledger::{Mismatch, State};
 use parking_lot::RwLock;
 
-use super::{Job, Slice, VerifiedSlice};
+use super::{Job, Slice, Syncing, VerifiedSlice};
 use crate::{Done, Peer, Task, sync};
 pub use keyturn_mempool::admission::Committed;
 
@@ -81,6 +81,8 @@ pub enum Input {
     Arriving(Peer),
     /// What came of an [`Output::Verify`].
     Verified(VerifiedSlice),
+    /// An [`Output::Store`] has ended.
+    Stored,
     /// The key files changed.
     Keys(Keyring),
 }
@@ -94,6 +96,8 @@ pub enum Output {
     Committed(Arc<Committed>),
     /// For the verifier.
     Verify(Slice),
+    /// For a thread that waits for the disk, and does nothing else.
+    Store(Syncing),
     /// For a background thread.
     Job(Job),
 }

@@ -26,6 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use applied_state::AppliedState;
+pub use chain::Syncing;
 use chain::{Chain, Landing};
 use executions::{Executions, Unexecuted, Work};
 use fetch::Fetcher;
@@ -63,6 +64,9 @@ pub struct Executor {
     reporter: Reporter,
     /// The tip that the replica was last told of.
     announced: Option<Height>,
+    /// While that tip is on its way to the store.
+    storing: Option<Syncing>,
+    may_open_early: bool,
     /// The first height of the last committee ahead of the tip that the replica was told of.
     announced_committee: Height,
     /// The last height whose certificate the replica was given.
@@ -92,6 +96,8 @@ impl Executor {
             fetcher: Fetcher::new(genesis, &settings, &chain)?,
             reporter: Reporter::default(),
             announced: None,
+            storing: None,
+            may_open_early: false,
             announced_committee: Height::GENESIS,
             announced_certificate: Height::GENESIS,
             evidence: Default::default(),
@@ -145,6 +151,9 @@ impl Executor {
         out: &mut dyn FnMut(Output),
     ) -> Result<(), Stop> {
         self.fetcher.begin(now);
+        if self.storing.as_ref().is_some_and(Syncing::has_ended) {
+            self.finish_storing(out)?;
+        }
         let mut responses = Vec::new();
         self.executions.pre_verifier.begin(now.monotonic);
         let deferred = self.deferred.take_if(|(due, _)| *due <= now.monotonic);
@@ -162,6 +171,7 @@ impl Executor {
                         slice,
                     );
                 }
+                Input::Stored => {}
                 Input::Keys(keyring) => self.settings.keyring = keyring,
             }
         }
@@ -169,11 +179,12 @@ impl Executor {
             self.fetcher.on_response(&mut self.chain, &mut self.applied_state, peer, response)?;
         }
         self.fetcher.step(&mut self.chain, &mut self.applied_state, out)?;
-        self.announce(&[], out)?;
+        self.announce(&[], false, out)?;
         self.announce_certificate(out)?;
         self.work_a_slice(now, &mut |done| out(Output::Done(done)));
         self.hand_out_slices(out);
-        if let Some((height, body)) = self.executions.valid_body.take() {
+        if let Some((height, body)) = self.executions.valid_body.take_if(|_| self.storing.is_none())
+        {
             self.chain.storage.stage_body(height, body)?;
         }
         if let Some((tip, me)) = self.announced.zip(self.settings.validator) {
@@ -258,6 +269,7 @@ impl Executor {
             }
             Task::Commit { block, batches, certificate, votes } => {
                 self.hand_out_slices(out);
+                self.finish_storing(out)?;
                 match self.commit(now, &block, &batches, certificate) {
                     // Its header is stored, so sync applies the block once peers have mended that.
                     Err(stop)
@@ -265,9 +277,10 @@ impl Executor {
                             && block.header.height <= self.chain.height() => {}
                     committed => committed?,
                 }
-                self.announce(&block.batches, out)?;
+                self.announce(&block.batches, self.may_open_early, out)?;
                 votes.map_or(Ok(()), |votes| self.chain.storage.keep_peer_votes(votes))?;
             }
+            Task::OpenEarly => self.may_open_early = true,
             Task::PeerAt(peer, height) => self.fetcher.peer_at(peer, height),
             Task::PeerLink { peer, dialect, .. } => self.fetcher.peer_speaks(peer, dialect),
             Task::PeerGone(peer) => self.fetcher.peer_gone(peer),
@@ -341,10 +354,11 @@ impl Executor {
         Ok(())
     }
 
-    /// Tells of a new tip, once it is durable. `named` are the batches that it has used up.
+    /// Tells of a new tip: once it is durable, or else `early`. `named` are the batches that it has used up.
     fn announce(
         &mut self,
         named: &[crate::BatchRef],
+        early: bool,
         out: &mut dyn FnMut(Output),
     ) -> Result<(), Stop> {
         self.announce_committee(out);
@@ -354,17 +368,20 @@ impl Executor {
             return Ok(());
         }
         let kept = self.announced.is_none().then(|| self.chain.storage.peer_votes());
-        self.announced = self.applied_state.height();
+        self.await_store(out)?;
+        let before = std::mem::replace(&mut self.announced, self.applied_state.height());
         let mut rekeyed = BTreeSet::new();
         let key_changes = &mut self.executions.pre_verifier.key_changes;
-        self.applied_state.settle(&mut self.chain, &mut |output| {
-            if let Output::Committed(block) = &output {
-                let accounts = Vec::from_iter(block.body.rekeyed());
-                rekeyed.extend(&accounts);
-                key_changes.note_block(block.header.height, accounts);
-            }
-            out(output);
-        })?;
+        for block in self.applied_state.unsettled() {
+            let accounts = Vec::from_iter(block.body.rekeyed());
+            rekeyed.extend(&accounts);
+            key_changes.note_block(block.header.height, accounts);
+        }
+        if early && before.map(Height::next) == self.announced {
+            self.storing = Some(self.applied_state.settle_apart(&mut self.chain)?);
+        } else {
+            self.applied_state.settle(&mut self.chain, out)?;
+        }
         if let Some(Applied { state, height, hash, schedule, .. }) = &*self.ledger().read() {
             let (height, hash, schedule) = (*height, *hash, schedule.clone());
             self.executions.pre_verifier.key_changes.skip_to(height);
@@ -382,18 +399,39 @@ impl Executor {
                 leaders,
                 succession,
                 rekeyed,
+                is_stored: self.storing.is_none(),
             };
             if let Some(votes) = kept.filter(|votes| !votes.is_empty()) {
                 out(Output::Done(Done::KeptVotes(votes)));
             }
             out(Output::Done(Done::Advanced(Arc::new(tip))));
+            // Only now, lest the replica hear that the tip is stored before it hears of that tip.
+            self.storing.clone().map(Output::Store).into_iter().for_each(&mut *out);
             tracing::trace!(height = height.0, "advanced");
             let max_block_bytes = state.governance().block_settings().max_block_bytes;
             self.executions.advance(state, named);
             self.forwarded.advance(max_block_bytes);
-            if height == self.chain.height() {
-                self.look_ahead(state, out);
-            }
+        }
+        if self.storing.is_some() { Ok(()) } else { self.follow_up(out) }
+    }
+
+    /// Waits until any tip that was announced early is durable, and has been told of. Says whether there was one.
+    fn await_store(&mut self, out: &mut dyn FnMut(Output)) -> Result<bool, Stop> {
+        let Some(storing) = self.storing.take() else { return Ok(false) };
+        storing.run(out);
+        Ok(self.chain.sync().map(|()| true)?)
+    }
+
+    fn finish_storing(&mut self, out: &mut dyn FnMut(Output)) -> Result<(), Stop> {
+        if self.await_store(out)? { self.follow_up(out) } else { Ok(()) }
+    }
+
+    /// What may be done only for a durable tip.
+    fn follow_up(&mut self, out: &mut dyn FnMut(Output)) -> Result<(), Stop> {
+        if let Some(Applied { state, height, .. }) = &*self.ledger().read()
+            && *height == self.chain.height()
+        {
+            self.look_ahead(state, out);
         }
         self.applied_state
             .snapshots

@@ -29,6 +29,7 @@ mod repair;
 mod repeats;
 mod returning;
 mod rounds;
+mod storing;
 mod suspects;
 mod ticks;
 mod time_lag;
@@ -74,6 +75,7 @@ use self::repair::Repair;
 use self::repeats::Repeats;
 use self::returning::Returning;
 use self::rounds::Rounds;
+use self::storing::Storing;
 use self::suspects::Suspects;
 use self::ticks::Ticks;
 use self::time_lag::TimeLag;
@@ -239,6 +241,7 @@ pub struct Replica {
     early: Early,
     ahead: Ahead,
     returning: Returning,
+    storing: Storing,
     last_votes: LastVotes,
     roll_call: RollCall,
     suspects: Suspects,
@@ -306,6 +309,7 @@ impl Replica {
             early: Early::default(),
             ahead: Ahead::default(),
             returning: Returning::default(),
+            storing: Storing::default(),
             last_votes: LastVotes::default(),
             roll_call: RollCall::default(),
             suspects: Suspects::default(),
@@ -394,7 +398,8 @@ impl Replica {
             self.claims.act(&mut self.cx);
         }
         let voting = self.cx.core.is_voting();
-        if std::mem::replace(&mut self.was_voting, voting) != voting {
+        if !self.storing.is_under_way() && std::mem::replace(&mut self.was_voting, voting) != voting
+        {
             self.on_standing_changed(voting);
         }
         self.act();
@@ -406,7 +411,10 @@ impl Replica {
             self.look_for_backlog(None);
         }
         self.keep_votes();
-        std::mem::take(&mut self.cx.fx.ready)
+        let mut ready = std::mem::take(&mut self.cx.fx.ready);
+        let gated = self.storing.release(&mut ready.gated);
+        self.cx.fx.ready.gated = std::mem::replace(&mut ready.gated, gated);
+        ready
     }
 
     /// Peers' votes are stored together with a block.
@@ -429,12 +437,12 @@ impl Replica {
     }
 
     pub fn status(&self) -> Status {
-        let open_height = self.open_height();
+        let open_height = self.stored_open_height();
         let far_behind = self.is_far_behind();
         let (claimed, follows) = (self.claimed_height(), self.follows());
         let RollCall { stalled, cut_off, ref members, .. } = self.roll_call;
         Status {
-            standing: match self.cx.core.standing() {
+            standing: match self.storing.standing(self.cx.core.standing()) {
                 _ if far_behind => Standing::CatchingUp,
                 Standing::Voting if cut_off => Standing::CutOff,
                 standing => standing,
@@ -543,6 +551,11 @@ impl Replica {
         self.rounds.as_ref().map_or(Height::GENESIS, |rounds| rounds.vote_set.height)
     }
 
+    /// The open height as peers and clients are told it, who may ask for the block before.
+    fn stored_open_height(&self) -> Height {
+        self.open_height().back(self.storing.is_under_way().into())
+    }
+
     fn act(&mut self) {
         let (open, has_caught_up) = (self.open_height(), self.has_caught_up());
         let cx = &mut self.cx;
@@ -594,8 +607,10 @@ impl Replica {
 
     /// Says how far this node's chain goes, and whether it votes.
     fn announce(&mut self, to: To) {
-        let presence =
-            Consensus::Presence { height: self.open_height().back(1), voting: self.was_voting };
+        let presence = Consensus::Presence {
+            height: self.stored_open_height().back(1),
+            voting: self.was_voting,
+        };
         self.cx.fx.send(to, presence);
     }
 
@@ -655,6 +670,7 @@ impl Replica {
         let cx = &mut self.cx;
         match (done, &mut self.rounds) {
             (Done::Advanced(tip), _) => self.advance(tip),
+            (Done::Stored, _) => self.on_stored(),
             (Done::LaterCommittee(first), _) => self.step(CoreInput::LaterCommittee(first)),
             (Done::Decided(block), _) => self.step(CoreInput::Decided(block)),
             (Done::CertifiedVote(vote), _) => self.step(CoreInput::CertifiedVote(vote)),

@@ -18,7 +18,7 @@ use super::tuning::{
 };
 use super::{Context, Replica};
 use crate::broadcast::Neighbour;
-use crate::{Peer, Record, Tip, To};
+use crate::{Peer, Record, Task, Tip, To};
 
 impl Replica {
     /// Opens the height after `tip`.
@@ -27,6 +27,13 @@ impl Replica {
         let blocks = open.since(self.open_height());
         if blocks == 0 {
             return;
+        }
+        if self.rounds.is_none() && self.cx.tuning.early_opening.unwrap_or(true) {
+            self.cx.fx.task(Task::OpenEarly);
+        }
+        let is_stored = tip.is_stored;
+        if !is_stored {
+            self.storing.begin(&mut self.cx.fx.ready.gated, self.cx.core.standing());
         }
         self.look_for_backlog(Some(tip.hash));
         let behind = self.claimed_height().max(tip.height).since(self.open_height());
@@ -103,6 +110,13 @@ impl Replica {
             let from = Peer::Validator(answer.report.signer);
             self.check(Some(from), Unchecked::Answer(Box::new(answer)));
         }
+        if is_stored {
+            self.on_stored();
+        }
+    }
+
+    pub(super) fn on_stored(&mut self) {
+        self.storing.end(&mut self.cx.fx.ready.gated);
         self.announce(To::Guests);
     }
 

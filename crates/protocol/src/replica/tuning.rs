@@ -28,6 +28,9 @@ pub struct Tuning {
     /// Whether batches are written by a thread and to files of their own, as by default. Otherwise they go
     /// into the signing record, and votes queue behind them (journal/batch-files.md).
     pub batch_file: Option<bool>,
+    /// Whether a height opens while the block before it is being synced, as by default. Otherwise it opens
+    /// afterwards (journal/early-opening.md).
+    pub early_opening: Option<bool>,
 }
 
 impl Tuning {

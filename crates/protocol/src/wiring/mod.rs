@@ -15,7 +15,7 @@ use keyturn_crypto::Keyring;
 use keyturn_storage::{BatchLog, ChainReader};
 
 pub use self::takeover::Waited;
-use crate::executor::{self, Committed, Job, Output, Slice};
+use crate::executor::{self, Committed, Job, Output, Slice, Syncing};
 use crate::{
     BatchWrite, Check, Consensus, Event, Gated, Input, Message, Outgoing, Peer, Ready, Released,
     To, sync,
@@ -38,6 +38,8 @@ pub enum Mail {
     Executor(executor::Input),
     /// For [`run_verifier`].
     Verifier(Slice),
+    /// For [`run_store`].
+    Store(Syncing),
     /// For [`answer`].
     Serve(Peer, sync::Request),
     Upkeep(Chore),
@@ -146,6 +148,7 @@ pub fn route_output(output: Output, mut post: impl FnMut(Mail)) {
             post(Mail::Upkeep(Chore::Maintain));
         }
         Output::Verify(slice) => post(Mail::Verifier(slice)),
+        Output::Store(syncing) => post(Mail::Store(syncing)),
         Output::Job(job) => post(Mail::Upkeep(Chore::Snapshot(job))),
     }
 }
@@ -172,6 +175,12 @@ pub fn write_batches(
 
 pub fn run_verifier(slice: Slice, mut post: impl FnMut(Mail)) {
     post(Mail::Executor(executor::Input::Verified(slice.run())));
+}
+
+/// The executor learns of any failure.
+pub fn run_store(syncing: &Syncing, mut post: impl FnMut(Mail)) {
+    syncing.run(&mut |output| route_output(output, &mut post));
+    post(Mail::Executor(executor::Input::Stored));
 }
 
 /// The answer to a peer's request. The shell sends it, since it limits the rate of answers.

@@ -137,6 +137,7 @@ impl Node {
                 self.committed.push(block);
             }
             Output::Verify(slice) => self.verified.push(Input::Verified(slice.run())),
+            Output::Store(_) => unreachable!("no test here opens a height early"),
             Output::Job(job) => job.run().unwrap(),
             Output::Send(to, request) => {
                 self.asked.push((to, request.ask));

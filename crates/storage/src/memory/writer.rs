@@ -115,6 +115,11 @@ impl ChainWriter for MemoryChain {
         Ok(())
     }
 
+    fn syncer(&self) -> crate::Syncer {
+        let mut chain = self.clone();
+        Box::new(move || chain.sync())
+    }
+
     fn draft_snapshot(&mut self, height: Height) -> io::Result<Box<dyn SnapshotDraft>> {
         self.0.lock().download.take_if(|(of, _)| *of <= height);
         Ok(Box::new(MemorySnapshot {

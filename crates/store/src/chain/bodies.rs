@@ -16,6 +16,7 @@ use rangemap::RangeSet;
 
 use super::cached::Cached;
 use super::doubted::Doubted;
+use super::landing::Landing;
 use super::unsigned::{TELLING_BYTES, Unsigned};
 use crate::file_set::FileSet;
 use crate::frame::{Preamble, is_damage};
@@ -49,6 +50,7 @@ pub(crate) struct Bodies {
     written_bytes: AtomicU64,
     cached: Mutex<Cached>,
     staging: Mutex<Option<Staging<Body>>>,
+    landing: Landing,
 }
 
 impl Bodies {
@@ -99,7 +101,7 @@ impl Bodies {
         orphans.remove(0..tip.next().0);
         held.remove(tip.next().0..u64::MAX);
         let (synced, whole) = (Mutex::new(held.clone()), Mutex::new(whole));
-        let (doubted, written_bytes, cached, staging) = Default::default();
+        let (doubted, written_bytes, cached, staging, landing) = Default::default();
         Ok(Self {
             epochs,
             files,
@@ -113,6 +115,7 @@ impl Bodies {
             written_bytes,
             cached,
             staging,
+            landing,
         })
     }
 
@@ -194,8 +197,17 @@ impl Bodies {
         self.held.read().contains(&height.0)
     }
 
+    /// As [`Self::holds`], once the body is in its file.
+    fn can_read(&self, height: Height) -> io::Result<bool> {
+        let is_held = self.holds(height);
+        if self.landing.is_of(height) {
+            self.land()?;
+        }
+        Ok(is_held)
+    }
+
     pub fn bytes(&self, height: Height) -> io::Result<Option<Vec<u8>>> {
-        if !self.holds(height) {
+        if !self.can_read(height)? {
             return Ok(None);
         }
         let was_unsigned = self.unsigned.contains(height.0);
@@ -213,7 +225,7 @@ impl Bodies {
 
     /// Where a held body is, for reads of its parts.
     pub fn place(&self, height: Height) -> io::Result<Option<Place>> {
-        if !self.holds(height) {
+        if !self.can_read(height)? {
             return Ok(None);
         }
         self.files.place(self.epochs.of(height), height.0)
@@ -221,7 +233,7 @@ impl Bodies {
 
     /// Some of [`Self::bytes`], unchecked.
     pub fn part(&self, height: Height, range: Range<usize>) -> io::Result<Option<Vec<u8>>> {
-        if !self.holds(height) {
+        if !self.can_read(height)? {
             return Ok(None);
         }
         let read = self.files.require(self.epochs.of(height), height.0).and_then(|place| {
@@ -255,7 +267,8 @@ impl Bodies {
         for other in self.epochs.first_header(epoch).0..=self.epochs.last(epoch).0 {
             // The lock keeps out a body that is added between the look and the removal.
             let mut held = self.held.write();
-            if other == height.0 || self.files.place(epoch, other)?.is_none() {
+            let is_landing = self.landing.is_of(Height(other));
+            if other == height.0 || (!is_landing && self.files.place(epoch, other)?.is_none()) {
                 if held.contains(&other) {
                     self.doubted.lock().add(other);
                 }
@@ -288,6 +301,7 @@ impl Bodies {
         {
             return Ok(());
         }
+        self.land()?;
         if let Some(earlier) = staging.take() {
             self.files.end_staging(self.epochs.of(Height(earlier.key)), earlier, false)?;
         }
@@ -295,15 +309,18 @@ impl Bodies {
         Ok(())
     }
 
-    /// Waits for any body that is being staged in the file of `height`, and keeps it if it is `body`.
-    fn keep_staged(&self, height: Height, body: &Body) -> io::Result<bool> {
-        let epoch = self.epochs.of(height);
-        let staging = self.staging.lock().take_if(|it| self.epochs.of(Height(it.key)) == epoch);
-        let Some(staging) = staging else { return Ok(false) };
-        let is_it = is_of(&staging, height, body);
-        self.files.end_staging(epoch, staging, is_it)
+    /// Waits until the body that was last put is in its file.
+    fn land(&self) -> io::Result<()> {
+        self.landing.finish(|staging| {
+            let (height, body) = (Height(staging.key), staging.value.clone());
+            if !self.files.end_staging(self.epochs.of(height), staging, true)? {
+                self.files.append(self.epochs.of(height), height.0, &*body)?;
+            }
+            self.evict_older(height)
+        })
     }
 
+    /// It does not wait for a staged body. Whatever needs that in its file does.
     pub fn put(&self, height: Height, body: &Body) -> io::Result<()> {
         let is_unsigned = matches!(body.witnesses, Witnesses::Pruned(_));
         if !self.holds(height) || (!is_unsigned && self.unsigned.contains(height.0)) {
@@ -312,12 +329,19 @@ impl Bodies {
                 self.synced.lock().remove(height.0..height.next().0);
                 self.unlist(&only(self.epochs.of(height)))?;
             }
-            if !self.keep_staged(height, body)? {
-                self.files.append(self.epochs.of(height), height.0, body)?;
+            self.land()?;
+            let epoch = self.epochs.of(height);
+            let staging = self.staging.lock().take_if(|it| self.epochs.of(Height(it.key)) == epoch);
+            match staging {
+                Some(staging) if is_of(&staging, height, body) => self.landing.begin(staging),
+                other => {
+                    other.map(|it| self.files.end_staging(epoch, it, false)).transpose()?;
+                    self.files.append(epoch, height.0, body)?;
+                    self.evict_older(height)?;
+                }
             }
             self.unsigned.set(height.0..height.next().0, is_unsigned);
             self.held.write().insert(height.0..height.next().0);
-            self.evict_older(height)?;
         }
         Ok(())
     }
@@ -355,6 +379,7 @@ impl Bodies {
     }
 
     pub fn sync(&self) -> io::Result<()> {
+        self.land()?;
         self.files.sync()?;
         self.unsigned.mark_synced();
         let mut synced = self.synced.lock();

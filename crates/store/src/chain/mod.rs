@@ -9,6 +9,7 @@ mod gap;
 mod giving_up;
 mod handovers;
 mod headers;
+mod landing;
 mod peer_votes;
 mod promises;
 mod releases;
@@ -492,6 +493,11 @@ impl ChainWriter for ChainStore {
         self.0.headers.sync()?;
         self.0.bodies.sync()?;
         self.0.mark_synced()
+    }
+
+    fn syncer(&self) -> keyturn_storage::Syncer {
+        let mut chain = self.clone();
+        Box::new(move || chain.sync())
     }
 
     fn draft_snapshot(&mut self, height: Height) -> io::Result<Box<dyn SnapshotDraft>> {

@@ -91,6 +91,7 @@ impl Simulation {
             queues: Queues::new(),
             due: Default::default(),
             height: Height::GENESIS,
+            unstored: None,
             committees: vec![self.genesis.committee()],
             advanced_at: Standstill::since(before, Height::GENESIS).unwrap_or(self.now),
             before,

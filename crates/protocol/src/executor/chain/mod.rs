@@ -1,6 +1,7 @@
 //! The stored chain, to which nothing is added without evidence.
 
 mod start;
+mod syncing;
 
 use std::io;
 use std::sync::Arc;
@@ -14,8 +15,9 @@ use keyturn_ledger::Hashed;
 use keyturn_storage::{Append, ChainWriter, EpochStart, Proofs, WitnessNote, damaged};
 
 pub(crate) use self::start::Landing;
+pub use self::syncing::Syncing;
 use super::trusted::{RequiredBlock, Trusted};
-use super::{Failure, Stop};
+use super::{Failure, Output, Stop};
 use crate::sync::Stretch;
 
 pub(crate) struct Chain {
@@ -34,7 +36,9 @@ pub(crate) struct Chain {
     newest_version: ProtocolVersion,
     /// The last one that sync verified, so that its block can be announced with it.
     certificate: Option<Arc<Verified<Certificate>>>,
+    /// Whether all writes are durable, or will be once `syncing` has ended.
     is_synced: bool,
+    syncing: Option<Syncing>,
 }
 
 impl Chain {
@@ -107,7 +111,7 @@ impl Chain {
         self.require_known(header, &committee)?;
         Arc::make_mut(&mut self.schedule).append(header, &committee)?;
         let (header, committee) = (Header::clone(header), Committee::clone(&committee));
-        Ok(self.storage.append_handover(&Handover { header, seal: seal.clone(), committee })?)
+        Ok(self.writer()?.append_handover(&Handover { header, seal: seal.clone(), committee })?)
     }
 
     /// Whether the chain has another block at the height of `header`, and a later committee. Then a
@@ -130,7 +134,7 @@ impl Chain {
             if self.header(header.height)? != *header {
                 return Err(Rejection::BrokenChain(header.height).into());
             }
-            return Ok(self.writer().put_certificate(certificate)?);
+            return Ok(self.writer()?.put_certificate(certificate)?);
         }
         self.history().check(&header)?;
         self.learn_successor(&header, certificate, Some(next_committee.clone()))?;
@@ -216,7 +220,7 @@ impl Chain {
         certificate: &Certificate,
     ) -> io::Result<()> {
         let start = self.open_start()?;
-        self.writer().append_headers(Append { start, headers, last, certificate, epoch_root })?;
+        self.writer()?.append_headers(Append { start, headers, last, certificate, epoch_root })?;
         (self.height, self.history) = (last.height, Some(history));
         Ok(())
     }
@@ -228,7 +232,7 @@ impl Chain {
         body: &Body,
         contents: &Contents,
     ) -> io::Result<()> {
-        self.writer().put_body(header.height, body)?;
+        self.writer()?.put_body(header.height, body)?;
         if let Some(note) = WitnessNote::of(body, contents.witnesses) {
             self.storage.note_witnesses(header.height, note);
         }
@@ -284,7 +288,7 @@ impl Chain {
         self.cover(header.height)?;
         let certificate = self.schedule.verify(offered)?;
         self.schedule.committed(header, &certificate)?;
-        self.writer().put_certificate(&certificate)?;
+        self.writer()?.put_certificate(&certificate)?;
         Ok(Some(Arc::new(certificate)))
     }
 
@@ -292,10 +296,13 @@ impl Chain {
     /// follows that. Until then this node may be alone in holding it. If it then lost its data, it
     /// would wait for that block from peers that need its vote to decide the block again.
     pub fn sync(&mut self) -> io::Result<()> {
-        if std::mem::replace(&mut self.is_synced, true) {
+        if self.is_synced && self.syncing.is_none() {
             return Ok(());
         }
-        self.storage.sync()?;
+        self.syncing.take().map_or(Ok(()), Syncing::finish)?;
+        if !std::mem::replace(&mut self.is_synced, true) {
+            self.storage.sync()?;
+        }
         let is_new = self.anchored < Some(self.schedule.newest().number) && self.is_usable();
         let is_passed = self.schedule.naming_header().is_some_and(|it| it.height < self.height);
         match (is_new && is_passed).then(|| self.schedule.anchor()).flatten() {
@@ -304,9 +311,17 @@ impl Chain {
         }
     }
 
-    fn writer(&mut self) -> &mut dyn ChainWriter {
+    /// Leaves the slow part of the next [`Self::sync`] to another thread, which then tells the `news`.
+    pub fn sync_apart(&mut self, news: Vec<Output>) -> io::Result<Syncing> {
+        let syncing = Syncing::new(self.writer()?.syncer(), news);
+        self.is_synced = true;
+        Ok(self.syncing.insert(syncing).clone())
+    }
+
+    fn writer(&mut self) -> io::Result<&mut dyn ChainWriter> {
+        self.syncing.take().map_or(Ok(()), Syncing::finish)?;
         self.is_synced = false;
-        self.storage.as_mut()
+        Ok(self.storage.as_mut())
     }
 }
 

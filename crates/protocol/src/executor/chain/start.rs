@@ -39,6 +39,7 @@ impl Chain {
             certificate: None,
             // An earlier life may have written what it never synced.
             is_synced: false,
+            syncing: None,
             storage,
             trusted,
         };

@@ -75,6 +75,8 @@ struct Process {
     /// What waits to be read by the net thread, and by the data thread.
     frames: [Vec<Arrival>; 2],
     unindexed_bytes: usize,
+    /// Of the executor's last write.
+    unsynced_bytes: usize,
     /// When the rate at which it serves sync allows the next answer.
     serves_at: Duration,
 }
@@ -186,6 +188,7 @@ impl<'a> Node<'a> {
             queues: Queues::new(),
             frames: Default::default(),
             unindexed_bytes: 0,
+            unsynced_bytes: 0,
             serves_at: self.now,
         }));
         self.learn_committees();

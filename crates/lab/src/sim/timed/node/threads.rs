@@ -31,6 +31,7 @@ pub enum Effect {
     Write(usize, Payload, usize),
     Post(Vec<Mail>),
     EndOfExecution,
+    Sync(executor::Syncing),
 }
 
 impl Effect {
@@ -109,6 +110,7 @@ impl Node<'_> {
             }
             Thread::Log => self.run_log(),
             Thread::Batches => self.write_batches(),
+            Thread::Store => self.run_store(),
             Thread::Executor => self.run_executor(),
             Thread::Verifier => {
                 let verify = |slice| Effect::mail(|post| wiring::run_verifier(slice, post));
@@ -134,6 +136,10 @@ impl Node<'_> {
             Effect::Think => self.think(),
             Effect::Write(to, payload, bytes) => self.wire.send(self.now, to, payload, bytes),
             Effect::Post(all) => all.into_iter().for_each(|mail| self.post(mail)),
+            Effect::Sync(syncing) => {
+                wiring::run_store(&syncing, |mail| self.post(mail));
+                self.chain.take_traffic();
+            }
             Effect::EndOfExecution => {
                 self.trace(format_args!("executor ends"));
                 self.learn_committees();
@@ -279,6 +285,13 @@ impl Node<'_> {
         self.work(Thread::Batches, costs::WAKE, Some(written));
     }
 
+    fn run_store(&mut self) {
+        let Some(syncing) = self.live().queues.store.take() else { return };
+        let bytes = take(&mut self.live().unsynced_bytes);
+        self.sync_disk(Thread::Store, bytes);
+        self.work(Thread::Store, costs::WAKE, Some(Effect::Sync(syncing)));
+    }
+
     /// Has `thread` pay for what it asked of the chain's disk.
     fn use_disk(&mut self, thread: Thread, traffic: Traffic) {
         let mut cost = costs::BODY_READ.of(traffic.body_bytes_read)
@@ -308,6 +321,7 @@ impl Node<'_> {
             self.live().unindexed_bytes += traffic.written_bytes;
             if traffic.written_bytes > 0 {
                 traffic.written_bytes += take(&mut abridged_bytes);
+                self.live().unsynced_bytes = traffic.written_bytes;
             }
             self.use_disk(Thread::Executor, traffic);
             self.work(Thread::Executor, Duration::ZERO, Some(effect));
