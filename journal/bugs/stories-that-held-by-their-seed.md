@@ -15,3 +15,13 @@ The story of a new link shares the second one's measure. One old batch had one l
 The story of ten late validators is of the same kind. With one seed of twelve, two nodes time out on a late leader, which costs no round.
 `validators_whose_messages_come_late_cost_no_timeout` holds its first seed to none, and `known_limit_validators_whose_messages_come_late_never_cost_a_timeout` runs more.
 A longer timeout for leaders that are known to be late would end that, and would give every liar that time too.
+
+## Three more, when batches and the store got threads
+
+Each was run with the new threads on and off, and failed as often either way.
+
+| Story | Seeds that failed: off; on | Now |
+|---|---|---|
+| `a_lane_that_keeps_reaching_only_some_causes_few_pulls` | 3 of 60; 2 of 60 | It runs 24 seeds. Their mean is allowed one round of pulls less than each run was, and each run one more |
+| `a_standby_whose_signer_has_signed_at_only_two_heights_waits_for_new_ones` | 6 of 24; 7 of 24 | A standby that is still catching up when its height comes never shows that it waits. Eight seeds run, and the story now also looks at the heights at which it signs |
+| `known_limit_a_leader_that_always_proposes_just_within_the_timeout_is_passed_over` | 14 of 24; 14 of 24 | A delay of up to 200 ms was not always within the timeout. It is a steady 120 ms |

@@ -102,17 +102,31 @@ fn a_batch_that_trails_its_proposal_a_little_is_not_pulled() {
 
 #[test]
 fn a_lane_that_keeps_reaching_only_some_causes_few_pulls() {
-    (1..=12).for_each(|seed| _ = pulls_of_a_lane_that_reaches_only_some(seed));
+    let runs = Vec::from_iter((1..=24).map(pulls_of_a_lane_that_reaches_only_some));
+    // Four nodes pull a batch in each turn of that lane, and once for each of its two hearers. They would
+    // pull 120 if every leader named it. The mean allows for no retry, and one run for two rounds of them.
+    let sum = |of: fn(&Pulls) -> usize| runs.iter().map(of).sum::<usize>();
+    let is_within = |by_hash, all, rounds| by_hash < 4 * rounds && all < 9 * rounds;
+    assert!(is_within(sum(|it| it.by_hash), sum(|it| it.all), sum(|it| it.turns + 2)), "{runs:?}");
+    assert!(runs.iter().all(|it| is_within(it.by_hash, it.all, it.turns + 4)), "{runs:?}");
 }
 
 #[test]
 #[should_panic(expected = "too many were pulled")]
 fn known_limit_a_lane_that_keeps_reaching_only_some_causes_under_sixty_pulls() {
-    let most = (1..=12).map(pulls_of_a_lane_that_reaches_only_some).max();
+    let most = (1..=12).map(|seed| pulls_of_a_lane_that_reaches_only_some(seed).all).max();
     assert!(most < Some(60), "too many were pulled: {most:?}");
 }
 
-fn pulls_of_a_lane_that_reaches_only_some(seed: u64) -> usize {
+#[derive(Debug)]
+struct Pulls {
+    /// How often that lane led.
+    turns: usize,
+    by_hash: usize,
+    all: usize,
+}
+
+fn pulls_of_a_lane_that_reaches_only_some(seed: u64) -> Pulls {
     let mut network = steady(seed, 7);
     network.impose(Rule::lose(0, 3..7).of_kinds([Kind::Batch]));
     let (sent, mut turns) = (tap(&mut network), 0);
@@ -127,13 +141,7 @@ fn pulls_of_a_lane_that_reaches_only_some(seed: u64) -> usize {
         _ => 0,
     };
     let by_hash: usize = sent.borrow().iter().map(named).sum();
-    // Four nodes pull a batch in each turn of that lane, and once for each of its two hearers. They would
-    // pull 120 if every leader named it. One round more allows for retries.
-    let most = 4 * (turns + 3);
-    assert!(by_hash < most, "{by_hash} were pulled by their hashes with seed {seed}");
-    let pulled = network.counts().pulled_batches as usize;
-    assert!(4 * pulled < 9 * most, "{pulled} were pulled with seed {seed}");
-    pulled
+    Pulls { turns, by_hash, all: network.counts().pulled_batches as usize }
 }
 
 #[test]

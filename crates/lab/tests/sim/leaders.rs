@@ -202,7 +202,7 @@ fn a_validator_that_missed_hundreds_of_rounds_soon_helps_to_commit() {
 #[should_panic(expected = "the slow leader keeps its turns")]
 fn known_limit_a_leader_that_always_proposes_just_within_the_timeout_is_passed_over() {
     let mut network = steady(1, 4);
-    let late = Effect::Delay(Duration::from_millis(200));
+    let late = Effect::Lag(Duration::from_millis(120));
     network.impose(Rule::new(0, ALL, late).of_kinds([Kind::Proposal]));
     network.run_until(network.height() + 60);
     let leads = |_: &u32| {

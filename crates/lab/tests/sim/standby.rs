@@ -149,14 +149,22 @@ fn a_power_cut_of_all_and_a_long_halt_need_no_operator_whichever_node_is_served(
 /// Its signer could have been restored since, so the standby signs where no earlier process can have.
 #[test]
 fn a_standby_whose_signer_has_signed_at_only_two_heights_waits_for_new_ones() {
-    let mut network = Simulation::found(Seed(7), setup(4));
-    network.add_standby(3);
-    network.start(0..5);
-    network.wait_for(|network| !network.signed_by(3, Height(2)).is_empty());
-    network.kill(3);
-    network.wait_for(|network| matches!(network.status(4).standing, Standing::Waiting(_)));
-    network.run_until(network.height() + 4);
-    assert!(is_voting(&network, 4));
+    let has_waited = |seed: &u64| {
+        let mut network = Simulation::found(Seed(*seed), setup(4));
+        network.add_standby(3);
+        network.start(0..5);
+        network.wait_for(|network| !network.signed_by(3, Height(2)).is_empty());
+        network.kill(3);
+        let is_waiting = |it: &Simulation| matches!(it.status(4).standing, Standing::Waiting(_));
+        // One in four is still catching up when its height comes.
+        network.wait_for(|network| is_waiting(network) || is_voting(network, 4));
+        let has_waited = is_waiting(&network);
+        network.run_until(network.height() + 4);
+        assert!(is_voting(&network, 4), "seed {seed}");
+        assert!((3..=5).all(|at| network.signed_by(3, Height(at)).is_empty()), "seed {seed}");
+        has_waited
+    };
+    assert!((0..8).filter(has_waited).count() > 0);
 }
 
 #[test]
