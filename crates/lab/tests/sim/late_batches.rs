@@ -1,10 +1,13 @@
 //! Batches that miss their moment: the block that they were cut for, or the reply that they belong to.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use keyturn_chain::{Height, Round};
 use keyturn_crypto::ProtocolVersion;
-use keyturn_lab::sim::{Effect, Group, Kind, Rule, Seed, Setup, Simulation};
+use keyturn_lab::sim::{Effect, Group, Kind, Rule, Seed, Setup, Simulation, Tactic};
 use keyturn_protocol::{Consensus, Message, Tuning};
 
 use crate::{ALL, is_commit, running_with};
@@ -122,4 +125,33 @@ fn a_distrusted_lane_gets_in_though_every_block_is_late() {
         let is_in_time = |wait: &Option<u64>| wait.is_some_and(|blocks| blocks <= 12);
         assert!(waits.iter().all(is_in_time), "{down} down, {lag:?}, {spread:?}: {waits:?}");
     }
+}
+
+/// Leaders leave a batch out until its last try, and that height lasts for several ticks.
+#[test]
+fn a_batch_on_its_last_try_crosses_each_link_of_its_lane_once() {
+    let weights = [vec![1], vec![1000; 9]].concat();
+    let mut network = running_with(1, Setup { weights, outliers: false, ..Setup::new(10) });
+    let copies = Rc::new(RefCell::new(BTreeMap::new()));
+    let counted = copies.clone();
+    network.impose(Rule::lose(0, ALL).only(move |message| {
+        if let Message::Consensus(Consensus::Batch(batch)) = message
+            && !batch.transfers.is_empty()
+        {
+            *counted.borrow_mut().entry(batch.hash()).or_insert(0) += 1;
+        }
+        false
+    }));
+    let payment = network.pay_once_at(0);
+    network.corrupt(network.leader(Round(0)), [Tactic::Censor]);
+    network.run_until(network.height().next());
+    assert_eq!(network.outcome_of(payment), None);
+    let halt = network.impose(Rule::lose(ALL, ALL).of_kinds([Kind::Commit]));
+    for _ in 0..20 {
+        network.run_for(Duration::from_millis(100));
+        network.pay_once_at(0);
+    }
+    network.lift(halt);
+    let copies = Vec::from_iter(copies.take().into_values());
+    assert!(copies.len() > 4 && copies.iter().all(|count| *count == 9), "{copies:?}");
 }

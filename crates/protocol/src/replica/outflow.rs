@@ -150,11 +150,6 @@ impl Outflow {
         self.window < FIRST_WINDOW_BYTES
     }
 
-    /// Whether the link to `peer` can spare the time for what it may have carried before.
-    pub fn is_idle(&self, peer: ValidatorId) -> bool {
-        self.room_to_pass(peer, 1) > 0
-    }
-
     pub fn under_way(&self) -> usize {
         self.under_way
     }

@@ -39,6 +39,8 @@ pub struct Ticks {
     is_ahead: bool,
     /// Its waiting batches that hold control messages, or transfers which were lost before.
     urgent: BTreeSet<Hash>,
+    /// When each of its waiting batches was written to each peer.
+    written: BTreeMap<Hash, BTreeMap<ValidatorId, Duration>>,
     /// The leaders that know all of this lane's waiting batches.
     vouched: BTreeSet<ValidatorId>,
     /// The leader of the height after the open one, once it knows them too.
@@ -66,6 +68,7 @@ impl Ticks {
         self.is_overtaken = self.cut.next() == open.back(1);
         self.cut = self.cut.max(open.back(1));
         self.urgent.retain(|hash| cx.batch_store.get(hash).is_some());
+        self.written.retain(|hash, _| cx.batch_store.get(hash).is_some());
         (self.vouched, self.vouched_ahead) = Default::default();
         self.find_peers(open, cx);
         self.detour_blocks = self.detour_blocks.saturating_sub(1);
@@ -247,6 +250,11 @@ impl Ticks {
         cx.outflow.note_sent(batch.bytes() as usize * cx.columns.length());
         cx.take_batch(lane, batch.clone());
         let is_spared = |peer| !batch.transfers.is_empty() && cx.is_swamped(peer);
+        let hears = |id: &_| cx.subscribers.is_direct(*id, Phase::cut(self.cut)) && !is_spared(*id);
+        // Control messages are short, and worth one more copy in case that a leader has dropped them.
+        let hearers = cx.peers.validators().map(|(id, _)| id).filter(hears);
+        let hearers = hearers.filter(|_| batch.controls.is_empty());
+        self.written.insert(batch.hash(), hearers.map(|id| (id, cx.fx.now)).collect());
         for to in cx.hearers_but(Phase::cut(self.cut), is_spared) {
             cx.fx.send(to, Consensus::Batch(batch.clone()));
         }
@@ -280,7 +288,7 @@ impl Ticks {
     }
 
     /// A relay could invent a batch, so the lane tells the coming leaders which are its own. It could
-    /// also drop one, so they get those directly that are urgent or on their last try.
+    /// also drop one, so they get those directly that are urgent or on their last try, once on each link.
     fn vouch(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
         let height = self.cut.max(rounds.vote_set.height);
         let round = rounds.round_at(height);
@@ -291,14 +299,17 @@ impl Ticks {
                 continue;
             }
             self.name_batches(lane, leader, cx);
+            let Some(link) = cx.peers.validator(leader).filter(|_| !cx.is_swamped(leader)) else {
+                continue;
+            };
             let is_direct = cx.subscribers.is_direct(leader, Phase::cut(self.cut));
             for batch in cx.batch_store.waiting_in(lane) {
-                // A leader that hears this lane directly now may not have when an old batch went.
-                let is_needed = match cx.batch_store.is_on_last_try(batch) {
-                    true => !is_direct || cx.outflow.is_idle(leader),
-                    false => !is_direct && self.urgent.contains(&batch.hash()),
-                };
-                if is_needed && !cx.is_swamped(leader) {
+                let written = self.written.entry(batch.hash()).or_default();
+                let has_it = written.get(&leader).is_some_and(|time| *time >= link.since);
+                let is_due = cx.batch_store.is_on_last_try(batch)
+                    || (!is_direct && self.urgent.contains(&batch.hash()));
+                if is_due && !has_it {
+                    written.insert(leader, cx.fx.now);
                     cx.fx.send(to(leader), Consensus::Batch(Arc::clone(batch)));
                 }
             }
