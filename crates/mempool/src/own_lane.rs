@@ -46,7 +46,7 @@ impl OwnLane {
     /// Takes what this node's clients send. Admission bounds it.
     pub fn offer(&mut self, bundle: Bundle, limits: Limits) {
         self.queue_controls(bundle.controls, limits);
-        self.fresh.extend(bundle.transfers, limits.block);
+        self.fresh.extend(bundle.transfers, 2 * limits.block);
     }
 
     /// Takes what was lost once, unless it still waits here or in a batch that this lane has `sent`.

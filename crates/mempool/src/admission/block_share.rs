@@ -15,6 +15,8 @@ const GROWTH_BLOCKS: usize = 32;
 pub struct BlockShare {
     pub most: Places,
     blocks_since_full: usize,
+    /// The most that a recent block has answered. It fades with each block.
+    answered: Places,
 }
 
 impl Default for BlockShare {
@@ -25,15 +27,16 @@ impl Default for BlockShare {
             openings: usize::MAX,
             lasting: usize::MAX,
         };
-        Self { most, blocks_since_full: GROWTH_BLOCKS }
+        Self { most, blocks_since_full: GROWTH_BLOCKS, answered: Places::default() }
     }
 }
 
 impl BlockShare {
     /// Takes in a block that has `answered` some of what the node `held`, and says whether it was full.
     ///
-    /// A node may hold most of the room that others leave, and at least half of a block. A full block
-    /// halves what it may hold beyond what got in, but leaves it a lane's part of half a block.
+    /// For the next block, a node may hold most of the room that others leave, and at least half of a
+    /// block. It holds as much as a block answers on top, since one is decided while the next fills. A
+    /// full block halves what it may hold beyond what got in, but leaves it a lane's part of half a block.
     pub fn adapt(&mut self, block: &Body, census: Census, held: Places, answered: Places) -> bool {
         let Census { capacity, lanes, .. } = census;
         let openings = block.ordered().iter().filter(|(it, _)| is_opening(it)).count();
@@ -50,21 +53,23 @@ impl BlockShare {
             (&mut self.most.lasting, with_slack(lasting), log_room),
             (&mut self.most.openings, openings, capacity.openings),
         ];
+        self.answered = self.answered.zip(answered, |old, new| new.max(old - old.div_ceil(8)));
         let own = [
-            (held.transfers, answered.transfers),
-            (held.lasting, answered.lasting),
-            (held.openings, answered.openings),
+            (held.transfers, answered.transfers, self.answered.transfers),
+            (held.lasting, answered.lasting, self.answered.lasting),
+            (held.openings, answered.openings, self.answered.openings),
         ];
         let (mut is_full, growth) = (false, GROWTH_BLOCKS.min(self.blocks_since_full + 1));
-        for ((most, used, limit), (held, answered)) in measures.into_iter().zip(own) {
+        for ((most, used, limit), (held, answered, usual)) in measures.into_iter().zip(own) {
             let free = (limit - limit / 8).saturating_sub(used.saturating_sub(answered));
             let grown = most.saturating_add(most.div_ceil(GROWTH_BLOCKS).saturating_mul(growth));
             let cut = held.min(*most).midpoint(answered).max((limit / 2).div_ceil(lanes));
-            *most = if used < limit { grown } else { cut }.min(free.max(limit / 2));
+            *most = if used < limit { grown } else { cut }
+                .min(free.max(limit / 2).saturating_add(usual));
             is_full |= used >= limit;
         }
         self.blocks_since_full = if is_full { 0 } else { growth };
-        self.most.bytes = capacity.bytes / 2;
+        self.most.bytes = capacity.bytes / 2 + 2 * self.answered.bytes.min(capacity.bytes / 4 * 3);
         // A batch is left out whole. It has up to a lane's part of half a block and one more transfer,
         // though with very few lanes that much room does not make a block full.
         let batch = capacity.bytes / 2 / lanes.max(4) + Transfer::MAX_BYTES;

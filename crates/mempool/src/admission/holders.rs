@@ -1,49 +1,73 @@
 //! The open payments under each reference.
+//!
+//! Every payment of every block is looked up here, so the table is small enough for the processor's
+//! caches: it keeps a fingerprint of each reference. Whoever gets a holder compares the reference itself.
 
 use std::collections::BTreeSet;
+use std::hash::BuildHasher;
 
-use hashbrown::HashMap;
-use hashbrown::hash_map::Entry;
+use hashbrown::hash_table::Entry;
+use hashbrown::{DefaultHashBuilder, HashTable};
 use keyturn_chain::{AccountId, Reference};
 
-pub type Key = (AccountId, Reference);
+/// It differs from process to process, so a client cannot aim at another's.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key(u64);
+
 /// An attempt, and a place in it.
-type Holder = (u64, u32);
+pub type Holder = (u64, u32);
 
-/// The map is only looked into, so its order decides nothing.
 #[derive(Default)]
-pub struct Holders(HashMap<Key, Rivals>);
+pub struct Holders {
+    hasher: DefaultHashBuilder,
+    /// It is only looked into, so its order decides nothing.
+    first: HashTable<First>,
+    /// A reference nearly always has one holder. But anyone can send thousands, and removing one may
+    /// not take a pass over them.
+    later: BTreeSet<(Key, Holder)>,
+}
 
-/// A reference nearly always has one holder, which takes no allocation. But anyone can send
-/// thousands, and removing one may not take a pass over them.
-struct Rivals {
-    first: Holder,
-    later: BTreeSet<Holder>,
+struct First {
+    key: Key,
+    holder: Holder,
 }
 
 impl Holders {
-    /// Holders come in rising order.
-    pub fn add(&mut self, key: Key, holder: Holder) {
-        let add = |rivals: &mut Rivals| _ = rivals.later.insert(holder);
-        self.0
-            .entry(key)
-            .and_modify(add)
-            .or_insert(Rivals { first: holder, later: BTreeSet::new() });
+    pub fn key(&self, sender: &AccountId, reference: &Reference) -> Key {
+        Key(self.hasher.hash_one((sender, reference)))
     }
 
-    pub fn of(&self, key: &Key) -> impl Iterator<Item = Holder> {
-        self.0.get(key).into_iter().flat_map(|it| [&it.first].into_iter().chain(&it.later)).copied()
+    /// Holders come in rising order.
+    pub fn add(&mut self, key: Key, holder: Holder) {
+        match self.first.entry(key.0, |it| it.key == key, |it| it.key.0) {
+            Entry::Occupied(_) => drop(self.later.insert((key, holder))),
+            Entry::Vacant(place) => drop(place.insert(First { key, holder })),
+        }
+    }
+
+    /// Calls `visit` with each holder until it returns false.
+    #[inline]
+    pub fn visit(&self, key: Key, mut visit: impl FnMut(Holder) -> bool) {
+        let Some(first) = self.first.find(key.0, |it| it.key == key) else { return };
+        if visit(first.holder) && !self.later.is_empty() {
+            _ = later_of(&self.later, key).all(visit);
+        }
     }
 
     pub fn remove(&mut self, key: Key, holder: Holder) {
-        let Entry::Occupied(mut entry) = self.0.entry(key) else { return };
-        let rivals = entry.get_mut();
-        if rivals.first != holder {
-            rivals.later.remove(&holder);
-        } else if let Some(next) = rivals.later.pop_first() {
-            rivals.first = next;
+        let Ok(mut first) = self.first.find_entry(key.0, |it| it.key == key) else { return };
+        let next = later_of(&self.later, key).next();
+        if first.get().holder != holder {
+            self.later.remove(&(key, holder));
+        } else if let Some(next) = next {
+            self.later.remove(&(key, next));
+            first.get_mut().holder = next;
         } else {
-            entry.remove();
+            first.remove();
         }
     }
+}
+
+fn later_of(later: &BTreeSet<(Key, Holder)>, key: Key) -> impl Iterator<Item = Holder> {
+    later.range((key, (0, 0))..).take_while(move |it| it.0 == key).map(|it| it.1)
 }

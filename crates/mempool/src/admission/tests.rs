@@ -775,3 +775,36 @@ fn a_low_limit_on_the_log_holds_back_lasting_payments_and_no_dated_ones() {
         assert_eq!(entry.admit_all(), taken);
     }
 }
+
+/// Each block takes what had come by the commit before it, up to a `full` one. Clients would send more.
+fn answered_by_a_lone_node(entry: &mut Entry, full: usize) -> Vec<usize> {
+    let (mut waiting, mut numbers) = (Vec::new(), 0u128..);
+    let mut next_block = |_| {
+        let taken = Vec::from_iter(waiting.drain(..full.min(waiting.len())));
+        let sent = Vec::from_iter(numbers.by_ref().take(full).map(|number| {
+            let mut transfer = pay(0, 5);
+            (transfer.order.reference, transfer.order.last_valid) =
+                (Reference(number.to_le_bytes()), Height(9999));
+            transfer
+        }));
+        entry.send(&Vec::from_iter(&sent));
+        entry.admit_all();
+        waiting.append(&mut entry.offered);
+        entry.commit(&Vec::from_iter(&taken));
+        taken.len()
+    };
+    (0..30).map(&mut next_block).skip(20).collect()
+}
+
+#[test]
+fn a_busy_node_holds_the_next_blocks_payments_while_one_is_decided() {
+    for is_by_bytes in [true, false] {
+        let mut entry = Entry::new();
+        entry.census.lanes = 1;
+        match is_by_bytes {
+            true => entry.census.capacity.bytes = 3000 * crate::size(&pay(0, 5)),
+            false => entry.census.capacity.outcomes = 3000,
+        }
+        assert_eq!(answered_by_a_lone_node(&mut entry, 2000), [2000; 10]);
+    }
+}

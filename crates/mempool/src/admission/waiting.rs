@@ -167,19 +167,21 @@ impl Waiting {
     /// confirmation says nothing to a request that comes after it was asked for.
     fn attempt_at(&mut self, transfer: Transfer, places: Places) -> &mut Attempt {
         let sender = transfer.order.sender;
-        let first = (sender, transfer.order.reference);
-        let same = self.holders.of(&first).take(COMPARED_ATTEMPTS).map(|(id, _)| id).find(|id| {
-            let attempt = &self.attempts[id];
+        let (mut same, mut compared) = (None, 0);
+        self.holders.visit(self.holders.key(&sender, &transfer.order.reference), |(id, _)| {
+            let attempt = &self.attempts[&id];
             let is_fresh =
                 attempt.open_count == attempt.open.len() && attempt.doubt == Doubt::Unasked;
-            is_fresh && attempt.transfer == transfer
+            (same, compared) =
+                ((is_fresh && attempt.transfer == transfer).then_some(id), compared + 1);
+            same.is_none() && compared < COMPARED_ATTEMPTS
         });
         let id = same.unwrap_or(self.last_number + 1);
         self.attempts.entry(id).or_insert_with(|| {
             self.last_number = id;
             let open: SmallVec<[_; 1]> = transfer.order.references().map(Some).collect();
             for (place, reference) in (0..).zip(open.iter().flatten()) {
-                self.holders.add((sender, *reference), (id, place));
+                self.holders.add(self.holders.key(&sender, reference), (id, place));
             }
             self.unchecked.push_back(Ticket { attempt: id, check: 0 });
             let open_count = open.len();
@@ -371,7 +373,7 @@ impl Waiting {
         let mut failures = Results::new();
         for (member, error) in refusals {
             if self.takes_result(member) {
-                self.close(member.ticket.attempt, member.place, &mut failures, |_| error);
+                self.close(member.ticket.attempt, [(member.place, error)], &mut failures);
             }
         }
         self.send(failures, Reply::Failed);
@@ -392,7 +394,8 @@ impl Waiting {
         let (height, mut early) = (block.header.height, Vec::new());
         repeats.retain(|&(member, position)| {
             let holder = &block.body.transfers[position as usize];
-            if self.is_decided_by(member, holder) {
+            let attempt = self.attempts.get(&member.ticket.attempt);
+            if attempt.is_some_and(|it| is_decided_by(&it.member(member.place), holder)) {
                 return true;
             }
             if self.may_follow(member, &holder.0.order, height) {
@@ -420,16 +423,6 @@ impl Waiting {
             && own.member(member.place as usize).is_same_payment(rejected)
     }
 
-    /// Whether that is this very order, has paid it, or has its creation time. No other block can then have
-    /// a better answer.
-    fn is_decided_by(&self, member: Member, (listed, outcome): &(Transfer, Outcome)) -> bool {
-        let Some(attempt) = self.attempts.get(&member.ticket.attempt) else { return false };
-        let (own, listed) = (attempt.transfer.order.member(member.place as usize), &listed.order);
-        let is_same_attempt = (own.last_valid, &own.life) == (listed.last_valid, &listed.life);
-        (own.details.created.is_some() && own.details.created == listed.details.created)
-            || (own.is_same_payment(listed) && (is_same_attempt || !outcome.is_rejected()))
-    }
-
     /// Answers from the next committed block. With `new_rules`, any verdict may have changed.
     /// Returns the earliest height at which this node first offered anything that the block holds.
     pub fn commit(&mut self, block: &Committed, new_rules: bool) -> Option<Height> {
@@ -438,23 +431,37 @@ impl Waiting {
         if self.attempts.is_empty() {
             return None;
         }
-        let (mut found, changed) =
-            (Vec::new(), block.body.rekeyed_or_suspended().collect::<HashSet<_>>());
+        let (listed, mut held) = (&block.body.transfers, Vec::new());
+        // Nothing else is done in this loop, so that the processor waits for many look-ups at once.
+        for (position, (Transfer { order, .. }, _)) in (0..).zip(listed) {
+            self.holders.visit(self.holders.key(&order.sender, &order.reference), |holder| {
+                held.push((holder, position));
+                true
+            });
+        }
         let (mut displaced, mut front) = (HashSet::new(), None);
-        for (position, listed) in (0..).zip(&block.body.transfers) {
-            let order = &listed.0.order;
-            for (attempt, place) in self.holders.of(&(order.sender, order.reference)) {
-                let Attempt { check, first_offer, .. } = *self.attempts[&attempt];
-                front = front.into_iter().chain(first_offer.map(|offer| offer.height)).min();
-                let member = Member { ticket: Ticket { attempt, check }, place };
-                if self.is_decided_by(member, listed) {
-                    found.push((member, position));
+        let (mut answers, mut found) = (Answers::new(block), Vec::new());
+        // The members of a bulk lie side by side.
+        for run in held.chunk_by(|(a, _), (b, _)| a.0 == b.0) {
+            let ((id, _), _) = run[0];
+            let Some(attempt) = self.attempts.get(&id) else { continue };
+            for &((_, place), position) in run {
+                let (own, listed) = (attempt.member(place), &listed[position as usize]);
+                if (own.sender, own.reference) != (listed.0.order.sender, listed.0.order.reference)
+                {
+                    continue;
+                }
+                front = front.into_iter().chain(attempt.first_offer.map(|it| it.height)).min();
+                if is_decided_by(&own, listed) {
+                    found.push((place, answers.find(&attempt.transfer, own, position)));
                 } else {
-                    displaced.insert(attempt);
+                    displaced.insert(id);
                 }
             }
+            self.close(id, found.drain(..), &mut answers.results);
         }
-        self.answer(block, found);
+        self.send_answers(answers);
+        let changed = block.body.rekeyed_or_suspended().collect::<HashSet<_>>();
         let height = self.height;
         let senders = block.body.transfers.iter().map(|(transfer, _)| transfer.order.sender);
         let senders = LazyCell::new(|| senders.collect::<HashSet<_>>());
@@ -496,7 +503,7 @@ impl Waiting {
             }
         }
         for (id, place) in unwanted {
-            self.close(id, place, &mut Results::new(), |_| ());
+            self.close(id, [(place, ())], &mut Results::new());
         }
         self.send(failures, Reply::Failed);
     }
@@ -511,19 +518,16 @@ impl Waiting {
     }
 
     pub fn answer(&mut self, block: &Committed, found: Vec<(Member, u32)>) {
-        let (mut results, mut others) = (Results::new(), BTreeMap::new());
+        let mut answers = Answers::new(block);
         for (Member { ticket, place }, position) in found {
-            self.close(ticket.attempt, place, &mut results, |submitted| {
-                let (listed, outcome) = &block.body.transfers[position as usize];
-                let is_own = match block.contents.witnesses {
-                    None => listed == submitted,
-                    Some(_) => *listed == Transfer::bare(submitted.order.member(place as usize)),
-                };
-                let shared =
-                    || others.entry(position).or_insert_with(|| Arc::new(listed.clone())).clone();
-                Found { other: (!is_own).then(shared), outcome: *outcome, position }
-            });
+            let Some(attempt) = self.attempts.get(&ticket.attempt) else { continue };
+            let found = answers.find(&attempt.transfer, attempt.member(place), position);
+            self.close(ticket.attempt, [(place, found)], &mut answers.results);
         }
+        self.send_answers(answers);
+    }
+
+    fn send_answers(&mut self, Answers { block, results, .. }: Answers<'_>) {
         let prover = Prover::of(block);
         self.send(results, |listings| Reply::Committed(prover.clone(), listings));
     }
@@ -533,7 +537,7 @@ impl Waiting {
         let (LogProofs { header, sender, inclusions }, mut results) = (proofs, Results::new());
         for (at, inclusion) in inclusions {
             let Member { ticket, place } = members[at as usize];
-            self.close(ticket.attempt, place, &mut results, |_| inclusion);
+            self.close(ticket.attempt, [(place, inclusion)], &mut results);
         }
         self.send(results, |inclusions| {
             let (header, sender) = (header.clone(), sender.clone());
@@ -541,33 +545,48 @@ impl Waiting {
         });
     }
 
-    /// Gives every waiter for a payment its result, unless it has had one. An attempt ends with its
-    /// last payment.
+    /// Gives every waiter the results of these payments of an attempt, by their places, but for those
+    /// that have had one. An attempt ends with its last payment.
     fn close<T: Clone>(
         &mut self,
         id: AttemptId,
-        place: u32,
+        outcomes: impl IntoIterator<Item = (u32, T)>,
         results: &mut Results<T>,
-        result: impl FnOnce(&Transfer) -> T,
     ) {
-        let Some(attempt) = self.attempts.get_mut(&id) else { return };
-        let Some(reference) = attempt.open[place as usize].take() else { return };
-        self.holders.remove((attempt.transfer.order.sender, reference), (id, place));
-        let copies = std::iter::repeat_n(result(&attempt.transfer), attempt.waiters.len());
-        for (waiter, result) in attempt.waiters.iter().zip(copies) {
-            results.entry(waiter.request).or_default().push((waiter.first_index + place, result));
+        let Entry::Occupied(mut entry) = self.attempts.entry(id) else { return };
+        let Attempt { transfer, open, open_count, waiters, .. } = &mut **entry.get_mut();
+        let mut closed = outcomes.into_iter().filter(|(place, _)| {
+            let Some(reference) = open[*place as usize].take() else { return false };
+            self.holders.remove(self.holders.key(&transfer.order.sender, &reference), (id, *place));
+            *open_count -= 1;
+            true
+        });
+        let mut give = |Waiter { request, first_index }, closed: &mut dyn Iterator<Item = _>| {
+            let mut indexed = closed.map(|(place, it)| (first_index + place, it)).peekable();
+            if indexed.peek().is_some() {
+                results.entry(request).or_default().extend(indexed);
+            }
+        };
+        if let [only] = waiters[..] {
+            give(only, &mut closed);
+        } else {
+            let closed = Vec::from_iter(closed);
+            waiters.iter().for_each(|waiter| give(*waiter, &mut closed.iter().cloned()));
         }
-        attempt.open_count -= 1;
-        if attempt.open_count == 0 {
-            for waiter in &attempt.waiters {
-                self.window.release(self.requests[&waiter.request].client, attempt.places);
-            }
-            let order = &attempt.transfer.order;
-            let has_rival = self.holders.of(&(order.sender, order.reference)).next().is_some();
-            if attempt.first_offer.is_some() && !has_rival {
-                self.ended.push(OfferName::of(&attempt.transfer));
-            }
-            self.attempts.remove(&id);
+        if *open_count > 0 {
+            return;
+        }
+        let attempt = entry.remove();
+        for waiter in &attempt.waiters {
+            self.window.release(self.requests[&waiter.request].client, attempt.places);
+        }
+        let (Order { sender, reference, .. }, mut has_rival) = (&attempt.transfer.order, false);
+        self.holders.visit(self.holders.key(sender, reference), |_| {
+            has_rival = true;
+            false
+        });
+        if attempt.first_offer.is_some() && !has_rival {
+            self.ended.push(OfferName::of(&attempt.transfer));
         }
     }
 
@@ -584,7 +603,46 @@ impl Waiting {
     }
 }
 
+/// The results that one block gives.
+struct Answers<'a> {
+    block: &'a Committed,
+    results: Results<Found>,
+    /// The transfers that they quote, by position.
+    others: BTreeMap<u32, Arc<Transfer>>,
+}
+
+impl<'a> Answers<'a> {
+    fn new(block: &'a Committed) -> Self {
+        Self { block, results: Results::new(), others: BTreeMap::new() }
+    }
+
+    /// The result of the `member` of a `submitted` transfer whose reference is held at `position`.
+    fn find(&mut self, submitted: &Transfer, member: Order, position: u32) -> Found {
+        let (listed, outcome) = &self.block.body.transfers[position as usize];
+        let is_own = match self.block.contents.witnesses {
+            None => listed == submitted,
+            Some(_) => *listed == Transfer::bare(member),
+        };
+        let shared =
+            || self.others.entry(position).or_insert_with(|| Arc::new(listed.clone())).clone();
+        Found { other: (!is_own).then(shared), outcome: *outcome, position }
+    }
+}
+
+/// Whether that is this very order, has paid it, or has its creation time. No other block can then have
+/// a better answer.
+fn is_decided_by(own: &Order, (listed, outcome): &(Transfer, Outcome)) -> bool {
+    let listed = &listed.order;
+    let is_same_attempt = (own.last_valid, &own.life) == (listed.last_valid, &listed.life);
+    (own.details.created.is_some() && own.details.created == listed.details.created)
+        || (own.is_same_payment(listed) && (is_same_attempt || !outcome.is_rejected()))
+}
+
 impl Attempt {
+    fn member(&self, place: u32) -> Order {
+        self.transfer.order.member(place as usize)
+    }
+
     /// Returns the ticket for its next verdict.
     fn void_verdict(&mut self, id: AttemptId) -> Ticket {
         (self.check, self.offered_at) = (self.check + 1, None);
