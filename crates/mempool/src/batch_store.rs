@@ -20,7 +20,7 @@ pub fn short(hash: Hash) -> u64 {
 /// A batch that no block has named this many heights after its own is dropped.
 pub const BATCH_LIFE: u64 = REOFFER_BLOCKS - 1;
 /// What waits of one lane from one link: the ticks of a batch's life, and control messages.
-const MAX_WAITING: usize = 16;
+pub const MAX_WAITING: usize = 16;
 
 /// A batch that no committed block names.
 #[derive(Debug)]

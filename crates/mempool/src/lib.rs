@@ -6,11 +6,17 @@
 pub mod admission;
 mod ahead;
 mod batch_store;
+mod carriers;
+mod controls;
+pub mod credit;
 mod drafts;
 mod fair;
+mod intake;
+mod offer_name;
 mod own_lane;
 mod passes;
 mod peer;
+mod pending;
 mod pre_verifying;
 mod queue;
 mod ration;
@@ -19,12 +25,17 @@ use keyturn_chain::control::Control;
 use keyturn_chain::{Committee, Transfer};
 
 pub use ahead::{AHEAD_BLOCKS, Ahead};
-pub use batch_store::{BATCH_LIFE, BatchStore, short};
+pub use batch_store::{BATCH_LIFE, BatchStore, MAX_WAITING, short};
+pub use carriers::{Carrier, Carriers};
+pub use controls::Controls;
 pub use drafts::{Draft, Drafts};
 pub use fair::FairQueue;
-pub use own_lane::{OfferName, OwnLane};
+pub use intake::Intake;
+pub use offer_name::OfferName;
+pub use own_lane::OwnLane;
 pub use passes::Passes;
 pub use peer::Peer;
+pub use pending::{Passing, Pending};
 pub use pre_verifying::PreVerifying;
 pub use queue::size;
 pub use ration::{GUEST_BYTES_A_SECOND, LEAST_RATION, MESSAGE_COST_BYTES, Ration};
@@ -38,7 +49,7 @@ pub const REOFFER_BLOCKS: u64 = 3;
 pub struct Limits {
     /// All the batches that one proposal names.
     pub block: usize,
-    /// A lane fills a batch with transfers up to this, and apart from them, with control messages.
+    /// A lane's part of half a block. A node passes one peer no more than this at one height.
     pub share: usize,
     /// One transfer.
     pub transfer: usize,
@@ -54,9 +65,14 @@ impl Limits {
         Self { block, share, transfer: Transfer::max_bytes(committee.version) }
     }
 
-    /// The largest batch that an honest lane sends: each part may run over by its last item.
+    /// A lane fills a batch with transfers up to this.
+    pub fn transfers(self) -> usize {
+        2 * self.share
+    }
+
+    /// The largest batch that an honest lane sends: it may run over by its last item.
     pub fn batch(self) -> usize {
-        2 * self.share + self.transfer + Control::MAX_BYTES + 64
+        self.transfers() + self.transfer + Control::MAX_BYTES + 64
     }
 
     /// A lane sends no further batch while more than this of its bytes wait for a block.

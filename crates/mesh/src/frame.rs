@@ -132,7 +132,10 @@ impl Encoded {
                 _ => Precedence::InTurn,
             },
             Message::Consensus(
-                Consensus::Batch(_) | Consensus::Forward(_) | Consensus::Mark(_),
+                Consensus::Batch(_)
+                | Consensus::Forward(_)
+                | Consensus::Mark(_)
+                | Consensus::Reminder(_),
             ) => Precedence::Transfers,
             _ => Precedence::InTurn,
         };

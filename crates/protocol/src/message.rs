@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Certificate, Height, Rejection, Round, ValidatorId, Vote};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Bundle};
-use keyturn_mempool::{Draft, Peer};
+use keyturn_mempool::{Draft, OfferName, Peer};
 
 use crate::{Answer, Block, Inquiry, Item, sync};
 
@@ -93,6 +93,13 @@ pub enum Consensus {
         asked_ms: u64,
         wall_ms: u64,
     } = 19,
+    /// Names to a coming leader the sender's batches that have missed a block. It follows them on their
+    /// connection, so the leader asks for none that is still on its way there.
+    Reminder(Vec<u64>) = 20,
+    /// Asks for those of a reminder's batches that the sender lacks.
+    Lacking(Vec<u64>) = 21,
+    /// The sender's lane has no room for the forwarded transfers that begin with this one.
+    Declined(OfferName) = 22,
     /// Asks for the mark of this number.
     AskMark(u32) = 30,
     /// It comes behind all the batches that its sender had for the receiver when it was asked.
@@ -126,6 +133,7 @@ impl Consensus {
             | Self::Clock { .. }
             | Self::AskClock { .. }
             | Self::TimedClock { .. } => Dialect::Four,
+            Self::Reminder(_) | Self::Lacking(_) | Self::Declined(_) => Dialect::Five,
             Self::AskMark(_) | Self::Mark(_) | Self::MarkSent(_) => Dialect::Five,
         }
     }
@@ -261,9 +269,12 @@ impl Message {
             Self::Consensus(Consensus::Relayed(items)) => {
                 !items.iter().any(|item| matches!(item, Item::Batch(_)))
             }
-            Self::Consensus(Consensus::Batch(_) | Consensus::Forward(_) | Consensus::Mark(_)) => {
-                false
-            }
+            Self::Consensus(
+                Consensus::Batch(_)
+                | Consensus::Forward(_)
+                | Consensus::Mark(_)
+                | Consensus::Reminder(_),
+            ) => false,
             Self::Consensus(_) => !self.is_bulk(),
             Self::Request(_) | Self::Response(_) => false,
         }

@@ -304,9 +304,11 @@ async fn a_stalled_node_takes_transfers_at_once_until_it_is_busy_and_then_takes_
     net.get(0, paths::READY).await.assert_error(503, "stalled");
     net.get(0, paths::HEALTH).await.ok();
 
-    // The window shrinks once the lanes have a backlog, which may be at any point of this.
+    // The window shrinks in a halt, and its size in payments goes by those that it holds.
     let (mut taken, mut count) = (Vec::new(), 0);
-    for request in transfers.chunks(MAX_TRANSFERS) {
+    loop {
+        let room = (net.metric(0, "keyturn_admission_window").await as usize).saturating_sub(count);
+        let request = &transfers[count..][..room.clamp(1, MAX_TRANSFERS)];
         let answer = net.node(0).submit(&request.iter().collect::<Vec<_>>()).await;
         if net.metric(0, "keyturn_outstanding_transfers").await as usize == count {
             assert_eq!(answer.err().and_then(|error| error.api_code()), Some(ErrorCode::Busy));

@@ -50,6 +50,7 @@ impl Simulation {
                 ticks: Some(rng.one_of([1, 2, 2, 4])),
                 keeps: rng.one_of([None, Some(1), Some(400)]),
                 reach: rng.one_of([None, Some(Duration::MAX), Some(Duration::MAX)]),
+                credit: Some(seed.0 % 8 != 5),
                 vote_links: Some(seed.0 % 5 != 2),
                 recorded_ahead: (seed.0 % 4 == 3).then_some(1),
                 batch_file: Some(seed.0 % 5 != 4),

@@ -21,13 +21,11 @@ pub struct BlockShare {
 
 impl Default for BlockShare {
     fn default() -> Self {
-        let most = Places {
-            transfers: usize::MAX,
-            bytes: usize::MAX,
-            openings: usize::MAX,
-            lasting: usize::MAX,
-        };
-        Self { most, blocks_since_full: GROWTH_BLOCKS, answered: Places::default() }
+        Self {
+            most: Places::UNLIMITED,
+            blocks_since_full: GROWTH_BLOCKS,
+            answered: Places::default(),
+        }
     }
 }
 

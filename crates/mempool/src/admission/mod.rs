@@ -10,6 +10,7 @@ mod delivery;
 mod gathering;
 mod holders;
 mod lookups;
+mod measured;
 mod openings;
 mod reply;
 mod shares;
@@ -36,6 +37,7 @@ pub use self::shares::{Client, Places};
 use self::waiting::Waiting;
 pub use self::waiting::{Member, RequestId, Ticket};
 use crate::OfferName;
+use crate::credit::Grant;
 
 #[derive(Debug)]
 pub enum Output {
@@ -82,6 +84,7 @@ pub struct Admission {
     statuses: Option<Hash>,
     /// Why the replica is in no state to take transfers.
     unfit: Option<ApiError>,
+    is_working_off: bool,
 }
 
 impl Admission {
@@ -93,6 +96,7 @@ impl Admission {
             openings: OpeningRation::new(genesis),
             statuses: None,
             unfit: Some(catching_up()),
+            is_working_off: false,
         }
     }
 
@@ -239,9 +243,10 @@ impl Admission {
         if let Some(census) = census {
             let window = &mut self.waiting.window;
             let (answered, carried) = (held - window.outstanding(), Places::of_block(&block.body));
-            let noted = window::Block { came: now, answered, carried };
+            let noted = measured::Block { came: now, answered, carried };
             window.note_block(noted, census.block_time, census.lanes);
             is_excused = window.block_share.adapt(&block.body, census, held, answered)
+                || self.is_working_off
                 || self.delivery.has_halted(now, census.block_time);
             self.openings.observe(census);
             self.waiting.logs_since = census.logs_since;
@@ -266,6 +271,12 @@ impl Admission {
         if let Some(error) = &self.unfit {
             self.waiting.give_up(Duration::MAX, &error.message);
         }
+    }
+
+    /// Takes the replica's word on how much this node may hold, whenever that changes.
+    pub fn set_credit(&mut self, grant: Grant) {
+        self.waiting.window.limit = window::Limit::Credit(grant.credit);
+        self.is_working_off = grant.is_working_off;
     }
 
     /// Call it every second or two. It ends the requests that have waited too long.

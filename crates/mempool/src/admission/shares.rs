@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv6Addr};
 
 use keyturn_chain::{Body, Payment};
 
+use crate::credit::Load;
 use crate::fair::{Ask, FairQueue};
 
 /// Where a request comes from. Connections cost nothing, so they do not count as clients.
@@ -26,6 +27,8 @@ pub struct Places {
     /// Each payment of a bulk counts.
     pub transfers: usize,
     pub bytes: usize,
+    /// In nanoseconds.
+    pub work: usize,
     pub openings: usize,
     /// The payments with no creation time, which the log must take.
     pub lasting: usize,
@@ -48,11 +51,25 @@ impl std::ops::Sub for Places {
 }
 
 impl Places {
+    pub const UNLIMITED: Self = Self {
+        transfers: usize::MAX,
+        bytes: usize::MAX,
+        work: usize::MAX,
+        openings: usize::MAX,
+        lasting: usize::MAX,
+    };
+
+    /// These, with the bytes and the work of `load`.
+    pub fn with(self, Load { bytes, work }: Load) -> Self {
+        Self { bytes, work: work.as_nanos().try_into().unwrap_or(usize::MAX), ..self }
+    }
+
     /// Combines each measure with the other's.
     pub fn zip(self, other: Self, combine: impl Fn(usize, usize) -> usize) -> Self {
         Self {
             transfers: combine(self.transfers, other.transfers),
             bytes: combine(self.bytes, other.bytes),
+            work: combine(self.work, other.work),
             openings: combine(self.openings, other.openings),
             lasting: combine(self.lasting, other.lasting),
         }
@@ -76,10 +93,11 @@ impl Places {
     }
 
     /// The part of `limit` that these take, in the measure in which that is most.
-    fn part_of(self, limit: Self) -> f64 {
+    pub fn part_of(self, limit: Self) -> f64 {
         let part = |own: usize, limit: usize| own as f64 / limit.max(1) as f64;
         part(self.transfers, limit.transfers)
             .max(part(self.bytes, limit.bytes))
+            .max(part(self.work, limit.work))
             .max(part(self.openings, limit.openings))
             .max(part(self.lasting, limit.lasting))
     }
@@ -142,7 +160,8 @@ impl Shares {
 mod tests {
     use super::*;
 
-    const WINDOW: Places = Places { transfers: 100, bytes: 100_000, openings: 1, lasting: 1 };
+    const WINDOW: Places =
+        Places { transfers: 100, bytes: 100_000, work: 1, openings: 1, lasting: 1 };
 
     fn client(number: u8) -> Client {
         Client::at([192, 0, 2, number].into())

@@ -7,7 +7,6 @@ use keyturn_chain::{
     Reference, Round, StoredHeader,
 };
 use keyturn_crypto::{Hash, Keys, ProtocolVersion, SignatureError, Signatures};
-use keyturn_ledger::Bundle;
 
 use super::*;
 use crate::{Limits, OwnLane};
@@ -87,7 +86,7 @@ impl Entry {
         let census = Census {
             logs_since: None,
             height: Height::GENESIS,
-            version: ProtocolVersion(1),
+            version: ProtocolVersion::usual(),
             accounts: 1,
             statuses: None,
             lanes: 4,
@@ -646,6 +645,7 @@ fn opened_by_a_flood(entry: &mut Entry) -> usize {
 #[test]
 fn openings_are_rationed_until_the_chain_bounds_them() {
     let mut entry = Entry::new();
+    entry.census.version = ProtocolVersion::FIRST;
     entry.commit(&[]);
     let opened = opened_by_a_flood(&mut entry);
     assert!((19_900..=20_056).contains(&opened), "{opened}");
@@ -721,7 +721,7 @@ fn what_no_client_waits_for_any_longer_leaves_the_lane() {
     entry.send(&[&elsewhere, &abandoned]);
     entry.admit_all();
     let (mut lane, limits) = (OwnLane::default(), Limits { block: 1 << 20, ..Limits::default() });
-    lane.offer(Bundle { controls: Vec::new(), transfers: entry.offered.clone() }, limits);
+    lane.offer(entry.offered.clone(), limits);
     let mut queued = |entry: &mut Entry| {
         entry.drain();
         lane.withdraw(std::mem::take(&mut entry.withdrawn));

@@ -19,7 +19,8 @@ use super::reply::{Found, Prover, Reply};
 use super::shares::{Client, Places};
 use super::window::Window;
 use super::{Denial, Output, explain, is_opening};
-use crate::{OfferName, REOFFER_BLOCKS, size};
+use crate::credit::Load;
+use crate::{OfferName, REOFFER_BLOCKS};
 
 /// A resend is compared with only this many attempts, so that a flood of variants stays cheap.
 const COMPARED_ATTEMPTS: usize = 8;
@@ -131,7 +132,8 @@ impl Waiting {
         while let Some((_, next)) = transfers.peek().filter(|_| refusal.is_none()) {
             let (count, openings) = (next.order.member_count(), is_opening(next).into());
             let lasting = next.order.lasting_count();
-            let places = Places { transfers: count, bytes: size(next), openings, lasting };
+            let places = Places { transfers: count, openings, lasting, ..Places::default() };
+            let places = places.with(Load::of(next));
             let is_too_long = count > Order::MAX_MEMBERS;
             if !is_too_long && !self.window.take(client, places) {
                 break;

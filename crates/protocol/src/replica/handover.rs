@@ -4,7 +4,6 @@ use keyturn_chain::control::{Control, Notice, Request};
 use keyturn_consensus::{NextSeat, Standing};
 use keyturn_crypto::{Hash, PublicKey};
 use keyturn_governance::Summons;
-use keyturn_ledger::Bundle;
 
 use super::Replica;
 use super::peers::Link;
@@ -98,7 +97,6 @@ impl Replica {
 
     /// Sends a control message that this node has signed by itself.
     pub(super) fn offer_own(&mut self, control: Control) {
-        let bundle = Bundle { controls: vec![control], transfers: Vec::new() };
-        self.cx.own_lane.carry(bundle, self.cx.limits);
+        self.flow.controls.add(vec![control], self.cx.limits);
     }
 }

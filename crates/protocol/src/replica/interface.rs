@@ -8,6 +8,7 @@ use keyturn_chain::{Height, Occupant, Round, SeatId, ValidatorId, Vote};
 use keyturn_consensus::{Guarding, PastVotes, Standing};
 use keyturn_crypto::Keyring;
 use keyturn_ledger::Bundle;
+use keyturn_mempool::credit::Grant;
 
 use super::tuning::FAR_BEHIND_BLOCKS;
 use super::{Attendance, Checked, Written};
@@ -83,6 +84,8 @@ pub struct Status {
     /// Whether batches have lately waited here for two block times, in a third of the weight's lanes.
     /// Blocks are then full or late, or this node is slow.
     pub backlogged: bool,
+    /// How much admission may hold. With none, it measures that itself.
+    pub credit: Option<Grant>,
     /// Whether blocks commit, but take no payments until their time has caught up with the clocks.
     pub time_is_behind: bool,
     pub record_lost: bool,

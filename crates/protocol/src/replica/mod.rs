@@ -10,6 +10,7 @@ mod claims;
 mod clocks;
 mod dating;
 mod early;
+mod flow;
 mod handover;
 mod health;
 mod inquiries;
@@ -17,7 +18,6 @@ mod interface;
 mod last_votes;
 mod marks;
 mod opening;
-mod outflow;
 mod outlook;
 mod pacemaker;
 mod peers;
@@ -35,6 +35,7 @@ mod ticks;
 mod time_lag;
 mod tuning;
 mod vote_batcher;
+mod vouching;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -50,7 +51,7 @@ pub use keyturn_consensus::{Answer, Guarding, Inquiry, Report, SeatIds, Standing
 use keyturn_consensus::{Core, Input as CoreInput, Start, VoteSet};
 use keyturn_crypto::{Hash, Keys};
 use keyturn_ledger::Batch;
-use keyturn_mempool::{Ahead, BatchStore, Drafts, Limits, OwnLane, PreVerifying};
+use keyturn_mempool::{Ahead, BatchStore, Drafts, Limits, PreVerifying};
 pub(crate) use marks::Lack;
 pub use outlook::Outlook;
 pub use recording::{BatchWrite, Written};
@@ -62,11 +63,11 @@ use self::check::Unchecked;
 use self::claims::Claims;
 use self::clocks::Clocks;
 use self::early::Early;
+use self::flow::{Flow, Queues};
 use self::health::Health;
 use self::inquiries::Inquiries;
 use self::last_votes::LastVotes;
 use self::marks::Marks;
-use self::outflow::Outflow;
 use self::pacemaker::Pacemaker;
 use self::peers::{Link, Peers};
 use self::recent_votes::RecentVotes;
@@ -106,8 +107,7 @@ struct Context {
     recent_votes: RecentVotes,
     batch_store: BatchStore,
     drafts: Drafts,
-    own_lane: OwnLane,
-    outflow: Outflow,
+    queues: Queues,
     pre_verifying: PreVerifying,
     recording: Recording,
     limits: Limits,
@@ -167,6 +167,10 @@ impl Context {
         self.batch_store.waiting_cost(committee, is_in_column)
     }
 
+    fn reads_new_messages(&self, peer: ValidatorId) -> bool {
+        self.peers.validator(peer).is_some_and(|link| link.dialect >= crate::Dialect::Five)
+    }
+
     fn has_heavy_blocks(&self) -> bool {
         tuning::is_heavy(self.batch_store.last_block_cost, self.pacemaker.block)
     }
@@ -180,7 +184,7 @@ impl Context {
     fn is_swamped(&self, peer: ValidatorId) -> bool {
         let long_ago = self.fx.now.saturating_sub(swamped_after(self.pacemaker.block));
         let is_behind = |link: &Link| link.claimed + NEAR_BLOCKS < self.core.height();
-        self.outflow.is_stuck_since(peer, long_ago)
+        self.queues.is_stuck_since(peer, long_ago)
             && self.peers.validator(peer).is_some_and(is_behind)
     }
 
@@ -238,6 +242,7 @@ pub struct Replica {
     repair: Repair,
     repeats: Repeats,
     ticks: Ticks,
+    flow: Flow,
     early: Early,
     ahead: Ahead,
     returning: Returning,
@@ -285,8 +290,7 @@ impl Replica {
             recent_votes: RecentVotes::default(),
             batch_store: BatchStore::default(),
             drafts: Drafts::default(),
-            own_lane: OwnLane::default(),
-            outflow: Outflow::new(),
+            queues: Queues::default(),
             pre_verifying: PreVerifying::default(),
             recording: Recording::new(Tuning::default()),
             limits: Limits::new(genesis.max_block_bytes, &genesis.committee()),
@@ -306,6 +310,7 @@ impl Replica {
             repair: Repair::default(),
             repeats: Repeats::default(),
             ticks: Ticks::default(),
+            flow: Flow::new(Tuning::default()),
             early: Early::default(),
             ahead: Ahead::default(),
             returning: Returning::default(),
@@ -324,6 +329,7 @@ impl Replica {
     pub fn tuned(mut self, tuning: Tuning) -> Self {
         self.cx.tuning = tuning;
         self.cx.recording = Recording::new(tuning);
+        self.flow = Flow::new(tuning);
         self
     }
 
@@ -346,14 +352,13 @@ impl Replica {
                 }
                 self.cx.fx.task(Task::PeerGone(peer));
             }
-            Input::Unsent(links) => self.cx.outflow.note_unsent(links, now),
+            Input::Unsent(links) => self.cx.queues.note(links, now),
             Input::Checked(checked) => self.on_checked(checked),
             Input::Signing(Signing(outcome)) => self.step(outcome),
             Input::Written(written) => self.cx.recording.on_written(written),
             Input::Done(done) => self.on_done(done),
-            Input::Offer { bundle, again: false } => self.cx.own_lane.offer(bundle, self.cx.limits),
-            Input::Offer { bundle, again: true } => self.ticks.offer_again(bundle, &mut self.cx),
-            Input::Withdraw(names) => self.cx.own_lane.withdraw(names),
+            Input::Offer { bundle, again } => self.flow.offer(bundle, again, &self.cx),
+            Input::Withdraw(names) => self.flow.design.withdraw(names),
             Input::Keys(keyring) => self.step(CoreInput::Keys(Arc::new(keyring))),
             Input::StrangeKeys(keys) => self.step(CoreInput::StrangeKeys(keys)),
             Input::ArchiveUnread => self.awaits_archive_until = now + ARCHIVE_PATIENCE,
@@ -457,6 +462,7 @@ impl Replica {
             follows,
             stranded: follows && !self.cx.peers.validators().any(|(_, link)| link.voting),
             backlogged: self.cx.is_backlogged(),
+            credit: self.flow.design.grant(self.cx.fx.now),
             time_is_behind: !stalled
                 && self.rounds.as_ref().is_some_and(|it| it.calendar(&self.cx).holds_payments()),
             record_lost: self.cx.core.is_record_lost(),
@@ -565,7 +571,7 @@ impl Replica {
         let lane = cx.lane();
         cx.watch_for_lost_time();
         cx.clocks.act(lane, &rounds.vote_set.committee, &mut cx.fx);
-        self.ticks.act(rounds, cx);
+        self.ticks.act(rounds, &mut self.flow, cx);
         rounds.act(cx);
         cx.write_batches(rounds.blocks.has_begun());
         cx.health.act(&cx.peers, &mut cx.fx);
@@ -677,7 +683,7 @@ impl Replica {
             (Done::KeptVotes(votes), _) => votes.iter().for_each(|it| self.last_votes.note(it)),
             (Done::Carry(bundle), _) => {
                 Claims::pass_on(&bundle, cx);
-                cx.own_lane.carry(bundle, cx.limits);
+                self.flow.carry(bundle, cx);
             }
             (Done::Forgeries(peer, _) | Done::ControlFlood(peer), _) if Some(peer) == cx.me => {}
             (Done::Forgeries(peer, senders), _) => self.suspects.add(peer, senders),

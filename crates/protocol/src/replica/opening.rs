@@ -1,22 +1,18 @@
 //! Opens a height: its limits and pace, and what has waited for it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use keyturn_consensus::Input as CoreInput;
-use keyturn_ledger::Batch;
 use keyturn_mempool::Limits;
 
+use super::Replica;
 use super::check::Unchecked;
+use super::flow::Closed;
 use super::marks::Patience;
-use super::outflow::{Fate, Progress};
 use super::repair::Repair;
 use super::rounds::Rounds;
 use super::time_lag::Step;
-use super::tuning::{
-    BATCH_MARGIN, FALLING_BEHIND, REMIND_BLOCKS, overdue_after, pull_retry, relay_wait, sync_delay,
-};
-use super::{Context, Replica};
+use super::tuning::{BATCH_MARGIN, REMIND_BLOCKS, pull_retry, relay_wait};
 use crate::broadcast::Neighbour;
 use crate::{Peer, Record, Task, Tip, To};
 
@@ -54,7 +50,6 @@ impl Replica {
         let settings = committee.block_settings(self.first_settings);
         cx.limits = Limits::new(settings.max_block_bytes, committee);
         cx.pacemaker.block = settings.block_time();
-        cx.own_lane.advance(&tip.rekeyed);
         self.suspects.acquit(&tip, blocks > 1);
         // Until a third vote on the open height, nobody can have committed it.
         let ahead = committee.weight_of(cx.peers.claiming(tip.height));
@@ -69,8 +64,10 @@ impl Replica {
         }
         cx.sources.columns_that_lost_a_relay().for_each(|column| cx.health.excuse_column(column));
         cx.columns = cx.tuning.columns(committee.members.len());
-        let progress = cx.progress(&expired, took, behind);
-        cx.outflow.advance(progress, cx.fx.now);
+        let (committed, rekeyed) = (committed.map(Arc::as_ref), &tip.rekeyed);
+        let closing =
+            Closed { open, committee, committed, expired: &expired, rekeyed, took, behind };
+        self.flow.advance(&closing, cx);
         let wait = relay_wait(cx.pacemaker.to_prepared.typical());
         cx.subscribers.has_long_votes = cx.core.suite().is_some_and(|it| it.signs_slowly());
         cx.subscribers.advance((open, cx.columns), cx.me, wait);
@@ -84,7 +81,7 @@ impl Replica {
             for_word: cx.relay_silence() / 2,
             for_mark: pull_retry(cx.batch_store.last_block_cost).min(cx.pacemaker.block),
         }));
-        self.ticks.advance(open, &expired, cx);
+        self.ticks.advance(open, &expired, &mut self.flow, cx);
         let reach = cx.tuning.reach(cx.peers.one_way());
         let near = cx.peers.live(open).filter(|(_, round_trip)| *round_trip <= reach);
         let near = near.map(|(id, _)| Neighbour { id, is_prompt: cx.health.is_prompt(id) });
@@ -136,41 +133,6 @@ impl Replica {
                 }
                 (Record::Block(_) | Record::Signed(_), _) => {}
             }
-        }
-    }
-}
-
-impl Context {
-    /// What has become of this node's transfers in a height that `took` so long, and at whose end these
-    /// batches `expired`. The chain is `behind` blocks past the one that the node was waiting for.
-    fn progress(&self, expired: &[Arc<Batch>], took: Duration, behind: u64) -> Progress {
-        let slowness = took.div_duration_f64(overdue_after(self.pacemaker.block)).max(1.0);
-        let Some(lane) = self.lane() else {
-            // Its requests for blocks leave behind its passes, so the blocks are as late as those.
-            let (block, way) = (self.pacemaker.block, sync_delay(self.peers.one_way()));
-            let behind = behind.saturating_sub(way.div_duration_f64(block).round() as u64);
-            let is_slow = took > overdue_after(block).mul_f64(FALLING_BEHIND) + way;
-            let slowest = match behind + u64::from(is_slow) {
-                0 => Fate::Timely,
-                1 => Fate::Late,
-                _ => Fate::Lost,
-            };
-            return Progress { arrived: self.outflow.under_way(), under_way: 0, slowest, slowness };
-        };
-        let (store, copies) = (&self.batch_store, self.columns.length());
-        let slowest = if expired.iter().any(|batch| batch.lane() == lane) {
-            Fate::Lost
-        } else if store.waiting_in(lane).any(|batch| store.is_on_last_try(batch)) {
-            Fate::Late
-        } else {
-            Fate::Timely
-        };
-        let waiting: usize = store.waiting_in(lane).map(|batch| batch.bytes() as usize).sum();
-        Progress {
-            arrived: copies * store.carried(lane),
-            under_way: copies * waiting,
-            slowest,
-            slowness,
         }
     }
 }

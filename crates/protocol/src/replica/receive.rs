@@ -47,13 +47,7 @@ impl Replica {
                 self.announce(To::One(from));
             }
             (_, Consensus::Inquiry(inquiry)) => self.answer(from, inquiry),
-            (_, Consensus::Forward(bundle)) => {
-                if self.cx.lane().is_some()
-                    && self.cx.own_lane.admits(from, &bundle, self.cx.limits)
-                {
-                    self.cx.fx.task(Task::CheckForwarded(from, bundle));
-                }
-            }
+            (_, Consensus::Forward(bundle)) => self.flow.on_passed(from, bundle, &mut self.cx),
             (Peer::Validator(id), message) => self.receive_from_validator(id, message),
             // A validator that this node cannot identify yet is a guest, and only sync helps then.
             (Peer::Guest(_), Consensus::Vote(vote)) => {
@@ -95,6 +89,13 @@ impl Replica {
                 self.cx.sources.remind(id, &mut self.cx.fx);
                 self.cx.batch_store.vouch(id, batches);
             }
+            (Consensus::Reminder(named), _) => {
+                super::vouching::on_reminder(id, named, &mut self.cx)
+            }
+            (Consensus::Lacking(named), _) => {
+                self.ticks.vouching.on_lacking(id, named, &mut self.cx)
+            }
+            (Consensus::Declined(first), _) => self.flow.design.on_declined(id, first, &self.cx),
             (Consensus::AskMark(number), _) => {
                 self.cx.subscribers.send_batches_for(id, &mut self.cx.fx);
                 self.cx.fx.send(to(id), Consensus::MarkSent(number));

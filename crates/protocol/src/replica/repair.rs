@@ -131,7 +131,7 @@ impl Repair {
     ) {
         let Some(batch) = cx.batch_store.get(&hash).cloned() else { return };
         // The asker will have it from another holder before a copy could leave here.
-        if cx.outflow.is_stuck_since(asker, cx.fx.now.saturating_sub(cx.pacemaker.block)) {
+        if cx.queues.is_stuck_since(asker, cx.fx.now.saturating_sub(cx.pacemaker.block)) {
             return;
         }
         let served = self.served.entry((hash, name)).or_default();

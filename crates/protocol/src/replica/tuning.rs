@@ -19,6 +19,9 @@ pub struct Tuning {
     pub ticks: Option<u32>,
     /// The bytes of its clients' transfers that a lane sends itself in one tick.
     pub keeps: Option<usize>,
+    /// With `false`, a node has the two windows and the resends of release 0.4 in place of its credit. They
+    /// starve a busy entry node once blocks are slow, and serve only to compare (journal/credit.md).
+    pub credit: Option<bool>,
     /// The longest round trip to a near peer.
     pub reach: Option<Duration>,
     /// The fewest bytes of batches that are put on disk before a draft names them.
@@ -34,6 +37,10 @@ pub struct Tuning {
 }
 
 impl Tuning {
+    pub(super) fn has_credit(self) -> bool {
+        self.credit.unwrap_or(true)
+    }
+
     pub fn has_vote_links(self) -> bool {
         self.vote_links.unwrap_or(true)
     }
@@ -326,17 +333,6 @@ pub const HEAVY_TICKS: &[f64] = &[0.75, 0.45, 0.15, 0.0];
 pub fn quick_batch(columns: Columns) -> usize {
     (1 << 20) / columns.length()
 }
-/// What a node may have under way before blocks have shown what its links carry. It takes 7 s at
-/// 5 Mbit/s, and lets the lanes together fill a block of this size.
-pub const FIRST_WINDOW_BYTES: usize = 4 << 20;
-/// The same on the thinnest links. It takes half a second at 1 Mbit/s.
-pub const LEAST_WINDOW_BYTES: usize = 64 << 10;
-/// A window has room for what arrives in this many block times. In an overload a block takes two or
-/// three of them, and verifiers idle unless the next block's batches are there too.
-pub const WINDOW_BLOCKS: f64 = 5.0;
-/// Losses keep a window at its least for this many blocks after a queue. Hidden buffers have drained by
-/// then, so it grows until a queue shows again.
-pub const QUEUE_MEMORY_BLOCKS: u64 = 16;
 /// A link is swamped once its queue has not been empty for this long.
 pub fn swamped_after(block: Duration) -> Duration {
     2 * overdue_after(block)
@@ -345,9 +341,6 @@ pub fn swamped_after(block: Duration) -> Duration {
 pub fn sync_delay(one_way: Duration) -> Duration {
     4 * one_way
 }
-/// A lane passes nothing after a block that took this many block times. The quorum may have waited for
-/// a thin link, which passed transfers would cross twice.
-pub const TOO_SLOW_TO_PASS: f64 = 2.0;
 /// A node with no lane is falling behind if it waits this many block times for a block.
 pub const FALLING_BEHIND: f64 = 1.25;
 /// A block is overdue this long after it was due.
@@ -363,8 +356,6 @@ pub const FOLLOWER_PORTION_BYTES: usize = 256 << 10;
 pub const PASS_RETRY: Duration = ms(10);
 /// A node passes this part of what it keeps to one peer at a time.
 pub const PORTIONS_A_BATCH: usize = 3;
-/// After one of its batches has expired, a lane has peers carry copies for as long as it may be distrusted.
-pub const DETOUR_BLOCKS: u64 = WITHHOLDING_BLOCKS;
 
 // Health
 

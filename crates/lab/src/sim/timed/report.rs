@@ -9,7 +9,7 @@ use keyturn_chain::Height;
 use keyturn_crypto::Suite;
 use serde::Serialize;
 
-use super::client::Experience;
+use super::client::{Experience, Passage};
 use super::conductor::Cue;
 use super::cpu::Thread;
 use super::load::Row;
@@ -30,6 +30,8 @@ pub struct Prediction {
     pub unanswered: usize,
     pub resent: u64,
     pub wait: Spread,
+    /// From when the node that gave the receipt took a transfer, until it had stored the block.
+    pub held: Spread,
     /// The p99 of the transfers that were due in each ten seconds.
     pub windows: Vec<f64>,
     pub worst_window: f64,
@@ -122,6 +124,7 @@ impl Prediction {
     pub(super) fn of(stage: &Stage, diaries: &[Diary], experience: Experience) -> Self {
         let Experience { rows, resent, waves, ended } = experience;
         let wait = |row: &Row| millis(row.done.map_or(ended, |(done, _)| done) - row.due);
+        let held = |it: Passage| millis(it.durable.saturating_sub(it.admitted));
         let length = stage.scenario.length;
         let warm_up = stage.scenario.warm_up();
         let moment = |time: Duration| time.as_secs_f64() - warm_up.as_secs_f64();
@@ -177,6 +180,7 @@ impl Prediction {
             unanswered: rows.iter().filter(|row| row.done.is_none()).count(),
             resent,
             wait: Spread::of(rows.iter().map(wait)),
+            held: Spread::of(rows.iter().filter_map(|row| row.passage).map(held)),
             worst_window: Spread::of(windows.iter().copied()).max,
             windows,
             longest_gap: Spread::of(commits.windows(2).map(|pair| pair[1] - pair[0])).max * 1000.0,
@@ -355,6 +359,7 @@ impl fmt::Display for Prediction {
             f,
             "{transfers} transfers, {unanswered} unanswered, {resent} resent. Wait: {wait}"
         )?;
+        writeln!(f, "Held by the node that answered: {}", self.held)?;
         write!(f, "Worst ten-second p99 {worst_window:.0} ms, longest gap {longest_gap:.0} ms, ")?;
         writeln!(f, "{:.2} blocks a second", self.blocks_a_second)?;
         writeln!(

@@ -7,18 +7,23 @@
 //! has at most a *window* of them under way: sent, and in no block yet. The links' queues serve only to
 //! tell whether a delay is the links' fault. A byte counts once for each peer that it is written to.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
-use keyturn_chain::{Committee, ValidatorId};
 use keyturn_mempool::BATCH_LIFE;
+use keyturn_mempool::credit::Fate;
 
-use super::tuning::{
-    FIRST_WINDOW_BYTES, FOLLOWER_BURST, FOLLOWER_BYTES_A_SECOND, LEAST_WINDOW_BYTES,
-    QUEUE_MEMORY_BLOCKS, TOO_SLOW_TO_PASS, WINDOW_BLOCKS,
-};
-use crate::Peer;
-use keyturn_mempool::MESSAGE_COST_BYTES;
+/// What a node may have under way before blocks have shown what its links carry. It takes 7 s at
+/// 5 Mbit/s, and lets the lanes together fill a block of this size.
+const FIRST_WINDOW_BYTES: usize = 4 << 20;
+/// The same on the thinnest links. It takes half a second at 1 Mbit/s.
+const LEAST_WINDOW_BYTES: usize = 64 << 10;
+/// A window has room for what arrives in this many block times. In an overload a block takes two or
+/// three of them, and verifiers idle unless the next block's batches are there too.
+const WINDOW_BLOCKS: f64 = 5.0;
+/// Losses keep a window at its least for this many blocks after a queue. Hidden buffers have drained by
+/// then, so it grows until a queue shows again.
+const QUEUE_MEMORY_BLOCKS: u64 = 16;
+/// A lane passes nothing after a block that took this many block times. The quorum may have waited for
+/// a thin link, which passed transfers would cross twice.
+const TOO_SLOW_TO_PASS: f64 = 2.0;
 
 /// What a new block shows of the transfers that were under way.
 #[derive(Debug, Clone, Copy)]
@@ -31,19 +36,8 @@ pub struct Progress {
     pub slowness: f64,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Fate {
-    Timely,
-    /// They have missed a block.
-    Late,
-    /// They have missed so many that they must be sent again.
-    Lost,
-}
-
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Outflow {
-    /// The links whose queues hold transfers: how many bytes, and since when any.
-    unsent: BTreeMap<ValidatorId, (usize, Duration)>,
     window: usize,
     under_way: usize,
     /// That of the last block.
@@ -57,51 +51,24 @@ pub struct Outflow {
     suspect_for: u64,
     /// For how many more blocks transfers may be under way that left before the window last halved.
     draining_for: u64,
-    /// For a node with no lane: when each peer will have read what it was passed.
-    read_at: BTreeMap<ValidatorId, Duration>,
+}
+
+impl Default for Outflow {
+    fn default() -> Self {
+        Self {
+            window: FIRST_WINDOW_BYTES,
+            under_way: 0,
+            slowness: 0.0,
+            is_late: false,
+            was_backed_up: false,
+            is_clogged: false,
+            suspect_for: 0,
+            draining_for: 0,
+        }
+    }
 }
 
 impl Outflow {
-    pub fn new() -> Self {
-        Self { window: FIRST_WINDOW_BYTES, ..Self::default() }
-    }
-
-    pub fn note_unsent(&mut self, links: Vec<(Peer, usize)>, now: Duration) {
-        let before = std::mem::take(&mut self.unsent);
-        for (peer, bytes) in links {
-            if let Peer::Validator(id) = peer {
-                self.unsent.insert(id, (bytes, before.get(&id).map_or(now, |(_, since)| *since)));
-            }
-        }
-    }
-
-    fn unsent(&self, peer: ValidatorId) -> usize {
-        self.unsent.get(&peer).map_or(0, |(bytes, _)| *bytes)
-    }
-
-    /// Whether transfers have waited for the link to `peer` ever since `time`.
-    pub fn is_stuck_since(&self, peer: ValidatorId, time: Duration) -> bool {
-        self.unsent.get(&peer).is_some_and(|(_, since)| *since < time)
-    }
-
-    /// Whether transfers wait for so many of this node's `hearers` that the fault is not just theirs. That
-    /// is so if no quorum is left without them and the `absent`, or if they are over two thirds of the
-    /// hearers. In a column, liars may have more than their share.
-    pub fn is_backed_up(
-        &self,
-        committee: &Committee,
-        hearers: impl Iterator<Item = ValidatorId>,
-        absent: impl Iterator<Item = ValidatorId>,
-    ) -> bool {
-        if self.unsent.is_empty() {
-            return false;
-        }
-        let (slow, quick): (Vec<_>, Vec<_>) = hearers.partition(|id| self.unsent(*id) > 0);
-        let missing = committee.weight_of(slow.iter().copied().chain(absent));
-        let [slow, quick] = [slow, quick].map(|ids| committee.weight_of(ids).0);
-        slow > 2 * quick || (slow > 0 && !missing.is_under_a_third_of(committee.total_weight()))
-    }
-
     pub fn observe(&mut self, is_backed_up: bool, is_overdue: bool) {
         self.is_late |= is_overdue;
         self.was_backed_up |= is_backed_up;
@@ -110,7 +77,7 @@ impl Outflow {
 
     /// Opens a height. The window halves if the links have held up the last block or lost transfers.
     /// Otherwise it follows the rate at which they arrive, with care if the links are near their limit.
-    pub fn advance(&mut self, progress: Progress, now: Duration) {
+    pub fn advance(&mut self, progress: Progress) {
         let Progress { arrived, under_way, slowest, slowness } = progress;
         // A narrow window fits into the kernel's buffers, where no queue shows.
         let are_links_suspect = self.was_backed_up || self.is_narrowed();
@@ -142,7 +109,6 @@ impl Outflow {
         (self.under_way, self.slowness) = (under_way, slowness);
         self.is_late = slowest != Fate::Timely;
         (self.was_backed_up, self.is_clogged) = (false, false);
-        self.read_at.retain(|_, time| *time > now);
     }
 
     /// Whether transfers have lately been too much for the links.
@@ -170,50 +136,29 @@ impl Outflow {
         self.under_way += bytes;
     }
 
-    /// The bytes that a lane may pass to `peer` now, so that at `most` wait for its link. They take no
+    /// The bytes that a lane may pass now over a link that has `room`. They take no
     /// room in the window, so they go only while the links have plenty.
-    pub fn room_to_pass(&self, peer: ValidatorId, most: usize) -> usize {
+    pub fn room_to_pass(&self, room: usize) -> usize {
         let is_tight = self.is_clogged || self.is_narrowed() || self.slowness > TOO_SLOW_TO_PASS;
-        if is_tight { 0 } else { most.saturating_sub(self.unsent(peer)) }
-    }
-
-    /// The same for a node with no lane, whose passes are all that it has under way.
-    pub fn room_of_guest(&self, peer: ValidatorId, now: Duration) -> usize {
-        let is_unread = self.read_at.get(&peer).is_some_and(|time| *time > now + FOLLOWER_BURST);
-        if is_unread || self.unsent(peer) > 0 { 0 } else { self.room() }
-    }
-
-    /// A guest is read at a fixed rate. What it sent beyond that would lie in its peer's kernel, before
-    /// the requests with which it follows the chain.
-    pub fn note_pass(&mut self, peer: ValidatorId, bytes: usize, is_guest: bool, now: Duration) {
-        if is_guest {
-            self.note_sent(bytes);
-            let cost = (bytes + MESSAGE_COST_BYTES) as f64 / FOLLOWER_BYTES_A_SECOND as f64;
-            let time = self.read_at.entry(peer).or_default();
-            *time = now.max(*time) + Duration::from_secs_f64(cost);
-        }
+        if is_tight { 0 } else { room }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use keyturn_chain::{Founder, Genesis, Weight};
-    use keyturn_crypto::{Scheme, SecretKey};
-
     use super::*;
 
     const FIRST: usize = FIRST_WINDOW_BYTES;
-    const NOW: Duration = Duration::ZERO;
 
     /// Ends a height at which so many bytes `arrived`, and gives the room of the next.
     fn commit(outflow: &mut Outflow, arrived: usize, slowest: Fate, slowness: f64) -> usize {
-        outflow.advance(Progress { arrived, under_way: 0, slowest, slowness }, NOW);
+        outflow.advance(Progress { arrived, under_way: 0, slowest, slowness });
         outflow.room()
     }
 
     #[test]
     fn the_window_follows_the_rate_at_which_blocks_take_transfers_however_idle_the_links_look() {
-        let mut outflow = Outflow::new();
+        let mut outflow = Outflow::default();
         outflow.note_sent(FIRST);
         assert_eq!(outflow.room(), 0);
         assert_eq!(commit(&mut outflow, FIRST, Fate::Timely, WINDOW_BLOCKS), FIRST);
@@ -223,19 +168,19 @@ mod tests {
 
     #[test]
     fn an_overdue_block_has_the_links_to_itself_and_the_window_recovers_afterwards() {
-        let mut outflow = Outflow::new();
+        let mut outflow = Outflow::default();
         outflow.observe(true, true);
         outflow.observe(false, true);
         assert_eq!(outflow.room(), 0);
         assert_eq!(commit(&mut outflow, FIRST, Fate::Timely, 3.0), FIRST / 2);
-        assert_eq!(outflow.room_to_pass(ValidatorId(1), 7), 0);
+        assert_eq!(outflow.room_to_pass(7), 0);
         assert_eq!(commit(&mut outflow, FIRST / 2, Fate::Timely, 1.0), FIRST);
-        assert_eq!(outflow.room_to_pass(ValidatorId(1), 7), 7);
+        assert_eq!(outflow.room_to_pass(7), 7);
     }
 
     #[test]
     fn a_narrow_window_recovers_though_losses_go_on_with_no_queue() {
-        let mut outflow = Outflow::new();
+        let mut outflow = Outflow::default();
         outflow.observe(true, true);
         let rooms = Vec::from_iter((0..60).map(|_| commit(&mut outflow, 1000, Fate::Lost, 1.0)));
         assert_eq!((rooms[0], rooms[59]), (LEAST_WINDOW_BYTES, FIRST));
@@ -243,11 +188,11 @@ mod tests {
 
     #[test]
     fn the_batches_of_one_window_halve_it_only_once() {
-        let mut outflow = Outflow::new();
+        let mut outflow = Outflow::default();
         let lost = Progress { arrived: 0, under_way: FIRST, slowest: Fate::Lost, slowness: 1.0 };
         let windows = [(); 4].map(|()| {
             outflow.observe(true, false);
-            outflow.advance(lost, NOW);
+            outflow.advance(lost);
             outflow.window
         });
         assert_eq!(windows, [FIRST / 2, FIRST / 2, FIRST / 2, FIRST / 4]);
@@ -255,7 +200,7 @@ mod tests {
 
     #[test]
     fn blocks_that_are_late_or_leave_transfers_out_for_another_cause_narrow_nothing() {
-        let mut outflow = Outflow::new();
+        let mut outflow = Outflow::default();
         outflow.observe(false, true);
         assert_eq!(outflow.room(), FIRST);
         assert_eq!(commit(&mut outflow, 0, Fate::Lost, 10.0), FIRST);
@@ -263,32 +208,9 @@ mod tests {
 
     #[test]
     fn peers_that_read_slowly_narrow_nothing_while_blocks_take_the_transfers() {
-        let mut outflow = Outflow::new();
+        let mut outflow = Outflow::default();
         outflow.observe(true, false);
         assert_eq!(outflow.room(), FIRST);
         assert_eq!(commit(&mut outflow, FIRST, Fate::Timely, 1.0), 2 * FIRST);
-    }
-
-    #[test]
-    fn slow_readers_count_only_if_a_quorum_needs_them_or_as_two_thirds_of_a_column() {
-        let founder = |id: u8| {
-            let signer = SecretKey::from_seed(Scheme::ED25519, &[id; 32]).into();
-            Founder::sign("test", format!("{id}"), Weight(1), &signer)
-        };
-        let funds = keyturn_ledger::allocation([]).unwrap();
-        let committee =
-            Genesis::new("test".into(), 0, (0..16).map(founder).collect(), funds).committee();
-        let count = |slow: u32, hearers: u32, absent: u32| {
-            let mut outflow = Outflow::new();
-            outflow.note_unsent(
-                (0..slow).map(|id| (Peer::Validator(ValidatorId(id)), 7)).collect(),
-                NOW,
-            );
-            let absent = (hearers..hearers + absent).map(ValidatorId);
-            outflow.is_backed_up(&committee, (0..hearers).map(ValidatorId), absent)
-        };
-        assert_eq!([count(5, 15, 0), count(6, 15, 0)], [false, true]);
-        assert_eq!([count(2, 4, 0), count(3, 4, 0)], [false, true]);
-        assert_eq!([count(1, 11, 4), count(1, 10, 5)], [false, true]);
     }
 }

@@ -1,0 +1,356 @@
+//! Where each transfer of this node's clients is, until a block takes it (journal/credit.md).
+//!
+//! A transfer is in one place at a time: in line here, in a batch of this lane, or passed to one peer. It
+//! gets back in line only once that batch or pass is dead, and the oldest go first.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hashbrown::HashSet;
+use keyturn_chain::{AccountId, Height, Transfer, ValidatorId};
+use keyturn_ledger::{Batch, Block};
+
+use crate::credit::Load;
+use crate::{BATCH_LIFE, BatchStore, Limits, OfferName};
+
+/// What peers have lost this often stays in this node's own lane, so that they cannot censor it.
+const MAX_LOSSES: u8 = 2;
+
+#[derive(Debug)]
+struct Entry {
+    transfer: Transfer,
+    load: Load,
+    since: Duration,
+    losses: u8,
+}
+
+impl Entry {
+    fn name(&self) -> OfferName {
+        OfferName::of(&self.transfer)
+    }
+
+    fn note_loss(&mut self, counts: bool) {
+        self.losses = self.losses.saturating_add(counts.into());
+    }
+}
+
+/// Oldest first.
+#[derive(Debug, Default)]
+struct Line {
+    entries: VecDeque<Entry>,
+    bytes: usize,
+}
+
+impl Line {
+    /// Adds entries until it holds `cap` bytes. Admission reminds the lane of the rest.
+    fn extend(&mut self, entries: impl IntoIterator<Item = Entry>, cap: usize) {
+        for entry in entries {
+            if self.bytes < cap {
+                self.bytes += entry.load.bytes;
+                self.entries.push_back(entry);
+            }
+        }
+    }
+
+    /// Moves the oldest to `taken`, until they have used up `room`.
+    fn take(&mut self, room: &mut usize, taken: &mut Vec<Entry>) {
+        while let Some(entry) = self.entries.pop_front_if(|_| *room > 0) {
+            self.bytes -= entry.load.bytes;
+            *room = room.saturating_sub(entry.load.bytes);
+            taken.push(entry);
+        }
+    }
+
+    fn retain(&mut self, keep: impl FnMut(&Entry) -> bool) {
+        self.entries.retain(keep);
+        self.bytes = self.entries.iter().map(|it| it.load.bytes).sum();
+    }
+}
+
+/// Transfers that have left the line, and are yet to be sent.
+#[derive(Debug, Default)]
+pub struct Parcel(Vec<Entry>);
+
+impl Parcel {
+    pub fn transfers(&self) -> Vec<Transfer> {
+        self.0.iter().map(|it| it.transfer.clone()).collect()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(|it| it.load.bytes).sum()
+    }
+}
+
+/// To whom transfers are passed, and when.
+#[derive(Debug, Clone, Copy)]
+pub struct Passing {
+    pub peer: ValidatorId,
+    /// The open height when they leave.
+    pub left_at: Height,
+    /// The height whose block should hold them. A node with no lane gets no batches, and cannot tell.
+    pub due: Option<Height>,
+    /// Until when the peer may say that it has no room, at no cost to the transfers' later tries.
+    pub declinable_until: Duration,
+}
+
+#[derive(Debug)]
+struct Pass {
+    passing: Passing,
+    first: Option<OfferName>,
+    /// Whether the peer's lane has held any transfers since, which may be these.
+    is_answered: bool,
+    entries: Vec<Entry>,
+}
+
+#[derive(Debug, Default)]
+pub struct Pending {
+    open: Height,
+    /// What has been sent before, and what has not.
+    again: Line,
+    fresh: Line,
+    /// What peers have passed, each with the open height when it came. They send again what is lost.
+    carried: VecDeque<(Height, Line)>,
+    sent: Vec<(Arc<Batch>, Vec<Entry>)>,
+    passes: Vec<Pass>,
+    /// What blocks have taken since the last height opened.
+    taken: Load,
+}
+
+/// What has become of the transfers at the end of a height.
+#[derive(Debug, Default)]
+pub struct Settled {
+    pub taken: Load,
+    /// The peers that have lost what they were passed.
+    pub losers: Vec<ValidatorId>,
+}
+
+fn entries(transfers: Vec<Transfer>, since: Duration, losses: u8) -> impl Iterator<Item = Entry> {
+    let entry = move |transfer| Entry { load: Load::of(&transfer), transfer, since, losses };
+    transfers.into_iter().map(entry)
+}
+
+fn names<'a>(batches: impl Iterator<Item = &'a Arc<Batch>>) -> HashSet<OfferName> {
+    batches.flat_map(|batch| &batch.transfers).map(OfferName::of).collect()
+}
+
+impl Pending {
+    /// Takes what this node's clients send. Admission bounds it.
+    pub fn offer(&mut self, transfers: Vec<Transfer>, now: Duration, limits: Limits) {
+        self.fresh.extend(entries(transfers, now, 0), 2 * limits.block);
+    }
+
+    /// Takes what has had no outcome for some blocks. Most of that is just slow. Only what this node has
+    /// lost sight of gets in line again: what a full block has dropped, or sync has hidden. Returns the
+    /// peers that were passed any of that.
+    pub fn remind(
+        &mut self,
+        mut transfers: Vec<Transfer>,
+        now: Duration,
+        limits: Limits,
+    ) -> Vec<ValidatorId> {
+        let reminded = HashSet::<_>::from_iter(transfers.iter().map(OfferName::of));
+        let mut losers = Vec::new();
+        for Pass { passing, entries, .. } in &mut self.passes {
+            if passing.due.is_none() && passing.left_at.next() < self.open {
+                let before = entries.len();
+                entries.retain(|it| !reminded.contains(&it.name()));
+                losers.extend((entries.len() < before).then_some(passing.peer));
+            }
+        }
+        let known = HashSet::<_>::from_iter(self.all().map(Entry::name));
+        transfers.retain(|it| !known.contains(&OfferName::of(it)));
+        self.again.extend(entries(transfers, now, MAX_LOSSES - 1), 2 * limits.block);
+        losers
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Entry> {
+        let sent = self.sent.iter().flat_map(|(_, entries)| entries);
+        let passed = self.passes.iter().flat_map(|it| &it.entries);
+        self.again.entries.iter().chain(&self.fresh.entries).chain(sent).chain(passed)
+    }
+
+    /// All that no block has taken yet, and since when the oldest of that waits.
+    pub fn held(&self) -> (Load, Option<Duration>) {
+        (self.all().map(|it| it.load).sum(), self.all().map(|it| it.since).min())
+    }
+
+    /// Forgets what no client waits for any longer.
+    pub fn withdraw(&mut self, names: Vec<OfferName>) {
+        if self.all().next().is_some() {
+            let names = HashSet::<_>::from_iter(names);
+            let answered = self.forget(|it| names.contains(&it.name()));
+            self.taken = self.taken + answered;
+        }
+    }
+
+    /// What the `rekeyed` accounts signed before is now worthless, and dear to verify. Admission verifies
+    /// it anew and offers it again.
+    pub fn void(&mut self, rekeyed: &BTreeSet<AccountId>) {
+        if !rekeyed.is_empty() {
+            let is_void = |it: &Entry| rekeyed.contains(&it.transfer.order.sender);
+            self.forget(is_void);
+            self.carried.iter_mut().for_each(|(_, line)| line.retain(|it| !is_void(it)));
+        }
+    }
+
+    /// Returns the part that had been sent.
+    fn forget(&mut self, is_over: impl Fn(&Entry) -> bool) -> Load {
+        self.again.retain(|it| !is_over(it));
+        self.fresh.retain(|it| !is_over(it));
+        let sent = self.sent.iter_mut().map(|(_, entries)| entries);
+        let left = sent.chain(self.passes.iter_mut().map(|it| &mut it.entries));
+        left.flat_map(|entries| entries.extract_if(.., |it| is_over(it))).map(|it| it.load).sum()
+    }
+
+    /// Takes what a peer has passed.
+    pub fn carry(&mut self, transfers: Vec<Transfer>, limits: Limits) {
+        let room = limits.lane().saturating_sub(self.carried_bytes());
+        if self.carried.back().is_none_or(|(height, _)| *height != self.open) {
+            self.carried.push_back((self.open, Line::default()));
+        }
+        let (_, line) = self.carried.back_mut().expect("it has just been added");
+        line.extend(entries(transfers, Duration::ZERO, 0), line.bytes + room);
+    }
+
+    pub fn carried_bytes(&self) -> usize {
+        self.carried.iter().map(|(_, line)| line.bytes).sum()
+    }
+
+    /// The transfers of the next batch, until they take `room` bytes: this node's own, and those that it
+    /// carries. Each kind has half of the room, and what the other leaves.
+    pub fn take_for_batch(&mut self, room: usize) -> (Parcel, Parcel) {
+        let (mut own, mut carried) = (Parcel::default(), Parcel::default());
+        let mut own_room = room - self.carried_bytes().min(room / 2);
+        self.again.take(&mut own_room, &mut own.0);
+        self.fresh.take(&mut own_room, &mut own.0);
+        let mut room = room.saturating_sub(own.bytes());
+        self.carried.iter_mut().for_each(|(_, line)| line.take(&mut room, &mut carried.0));
+        (own, carried)
+    }
+
+    pub fn note_sent(&mut self, batch: Arc<Batch>, Parcel(entries): Parcel) {
+        self.sent.extend((!entries.is_empty()).then_some((batch, entries)));
+    }
+
+    /// The bytes that may be passed, if the lane sends `keeps` bytes in its next tick.
+    pub fn excess(&self, keeps: usize, limits: Limits) -> usize {
+        let again: usize = self.spare_again(keeps, limits).map(|(_, it)| it.load.bytes).sum();
+        again + self.fresh.bytes.saturating_sub(keeps.saturating_sub(self.again.bytes))
+    }
+
+    /// What has been sent before is safest in this node's own lane. But after many peers have died at once,
+    /// it would wait there for many blocks.
+    fn spare_again(&self, keeps: usize, limits: Limits) -> impl Iterator<Item = (usize, &Entry)> {
+        let mut stays = if keeps == 0 { 0 } else { limits.share };
+        let is_staying = move |(_, it): &(_, &Entry)| {
+            let had_room = stays > 0;
+            stays = stays.saturating_sub(it.load.bytes);
+            had_room
+        };
+        let entries = (self.again.bytes > stays).then_some(&self.again.entries).into_iter();
+        let rest = entries.flatten().enumerate().skip_while(is_staying);
+        rest.filter(move |(_, it)| keeps == 0 || it.losses < MAX_LOSSES)
+    }
+
+    /// The oldest transfers that may be passed, until they take `room` bytes. The newest stay, since a
+    /// tick may be too near for another hop.
+    pub fn take_to_pass(&mut self, mut room: usize, keeps: usize, limits: Limits) -> Parcel {
+        let fits = |(_, it): &(_, &Entry)| {
+            let had_room = room > 0;
+            room = room.saturating_sub(it.load.bytes);
+            had_room
+        };
+        let places =
+            Vec::from_iter(self.spare_again(keeps, limits).take_while(fits).map(|it| it.0));
+        let taken = places.into_iter().rev().filter_map(|at| self.again.entries.remove(at));
+        let mut parcel = Parcel(taken.collect());
+        parcel.0.reverse();
+        self.again.bytes -= parcel.bytes();
+        self.fresh.take(&mut room, &mut parcel.0);
+        parcel
+    }
+
+    pub fn note_passed(&mut self, passing: Passing, Parcel(entries): Parcel) {
+        let first = entries.first().map(Entry::name);
+        self.passes.push(Pass { passing, first, is_answered: false, entries });
+    }
+
+    /// Takes back the pass that begins with `first`, for which `peer` has no room. Says whether there is one.
+    pub fn on_declined(&mut self, peer: ValidatorId, first: OfferName, now: Duration) -> bool {
+        let is_it = |it: &Pass| it.passing.peer == peer && it.first == Some(first);
+        let Some(at) = self.passes.iter().position(is_it) else { return false };
+        let Pass { passing, mut entries, .. } = self.passes.remove(at);
+        entries.iter_mut().for_each(|it| it.note_loss(now > passing.declinable_until));
+        self.line_up_again(entries);
+        true
+    }
+
+    fn line_up_again(&mut self, entries: Vec<Entry>) {
+        if !entries.is_empty() {
+            self.again.extend(entries, usize::MAX);
+            self.again.entries.make_contiguous().sort_by_key(|it| it.since);
+        }
+    }
+
+    /// Opens a height, once `store` has. `committed` is the block below it, if this node has that, and a
+    /// peer `has_voted` if it took part in deciding it.
+    pub fn advance(
+        &mut self,
+        open: Height,
+        committed: Option<&Block>,
+        store: &BatchStore,
+        has_voted: impl Fn(ValidatorId) -> bool,
+    ) -> Settled {
+        self.open = open;
+        self.carried.retain(|(came_at, line)| line.bytes > 0 && *came_at + BATCH_LIFE >= open);
+        let named = committed.iter().flat_map(|block| &block.batches);
+        let named = BTreeMap::from_iter(named.map(|it| (it.hash, it.lane)));
+        let (mut settled, mut lost) = (Settled::default(), Vec::new());
+        settled.taken = std::mem::take(&mut self.taken);
+        let waits =
+            |batch: &Batch| store.waiting_in(batch.lane()).any(|it| it.hash() == batch.hash());
+        for (batch, entries) in self.sent.extract_if(.., |(batch, _)| !waits(batch)) {
+            if named.contains_key(&batch.hash()) {
+                settled.taken = settled.taken + entries.iter().map(|it| it.load).sum();
+            } else if committed.is_some() {
+                lost.extend(entries);
+            }
+        }
+        let mut lanes = BTreeMap::new();
+        for pass in &mut self.passes {
+            let Passing { peer, due, .. } = &mut pass.passing;
+            // A block that came by sync may have held anything.
+            due.take_if(|_| committed.is_none());
+            let (peer, Some(due)) = (*peer, *due) else { continue };
+            let (taken, waiting) = lanes.entry(peer).or_insert_with(|| {
+                let of_peer = named.iter().filter(|(_, lane)| **lane == peer);
+                (
+                    names(of_peer.filter_map(|(hash, _)| store.get(hash))),
+                    names(store.waiting_in(peer)),
+                )
+            });
+            let taken = pass.entries.extract_if(.., |it| taken.contains(&it.name()));
+            settled.taken = settled.taken + taken.map(|it| it.load).sum();
+            pass.is_answered |= store.is_loaded(peer);
+            // A peer that has died cannot vouch for its last batches.
+            let is_silent = open > due && !store.has_cut(peer, due) && !has_voted(peer);
+            let is_overdue = open >= due + if pass.is_answered { BATCH_LIFE } else { 1 };
+            // A liar could put them in batch after batch that only this node gets.
+            let is_last = open > due + BATCH_LIFE;
+            let is_dead = |it: &mut Entry| {
+                is_silent || is_last || (is_overdue && !waiting.contains(&it.name()))
+            };
+            let before = lost.len();
+            lost.extend(pass.entries.extract_if(.., is_dead));
+            lost[before..].iter_mut().for_each(|it| it.note_loss(true));
+            settled.losers.extend((lost.len() > before && is_overdue).then_some(peer));
+        }
+        self.passes.retain(|it| !it.entries.is_empty());
+        self.line_up_again(lost);
+        settled
+    }
+}

@@ -1,0 +1,194 @@
+use keyturn_chain::{
+    Action, Amount, Body, EpochCursor, Epochs, Order, Reference, Round, StoredHeader,
+};
+use keyturn_crypto::Hash;
+use keyturn_ledger::{BatchRef, Bundle};
+
+use super::*;
+use crate::size;
+
+const ME: ValidatorId = ValidatorId(0);
+const PEER: ValidatorId = ValidatorId(1);
+const ALL: usize = 1 << 20;
+
+fn payments(numbers: impl IntoIterator<Item = u8>) -> Vec<Transfer> {
+    let (sender, amount) = (AccountId([1; 32]), Amount(1));
+    let action = Action::Pay { receiver: sender, amount };
+    let order = |number| Order::new(sender, Reference([number; 16]), Height(99), action.clone());
+    numbers.into_iter().map(order).map(Transfer::bare).collect()
+}
+
+fn numbers(parcel: &Parcel) -> Vec<u8> {
+    parcel.transfers().iter().map(|it| it.order.reference.0[0]).collect()
+}
+
+/// A lane that keeps two payments of those that were lost.
+struct Lane {
+    pending: Pending,
+    store: BatchStore,
+    limits: Limits,
+    now: Duration,
+}
+
+impl Lane {
+    fn new() -> Self {
+        let limits = Limits { block: ALL, share: 2 * size(&payments([0])[0]), transfer: ALL };
+        let (pending, store, now) = Default::default();
+        let mut lane = Self { pending, store, limits, now };
+        lane.commit(&[]);
+        lane
+    }
+
+    fn offer(&mut self, numbers: impl IntoIterator<Item = u8>) {
+        self.now += Duration::from_millis(1);
+        self.pending.offer(payments(numbers), self.now, self.limits);
+    }
+
+    fn remind(&mut self, numbers: impl IntoIterator<Item = u8>) {
+        self.pending.remind(payments(numbers), self.now, self.limits);
+    }
+
+    /// The cut of `lane` for the open height.
+    fn cut(&mut self, lane: ValidatorId, transfers: Vec<Transfer>) -> Arc<Batch> {
+        let bundle = Bundle { controls: Vec::new(), transfers };
+        let batch = Arc::new(Batch::new(lane, self.pending.open, bundle));
+        self.store.push(&batch, lane, self.limits, self.now);
+        batch
+    }
+
+    fn send(&mut self) -> (Arc<Batch>, Vec<u8>) {
+        let (own, _) = self.pending.take_for_batch(ALL);
+        let (batch, sent) = (self.cut(ME, own.transfers()), numbers(&own));
+        self.pending.note_sent(batch.clone(), own);
+        (batch, sent)
+    }
+
+    fn pass(&mut self) -> Vec<u8> {
+        let (parcel, open) = (self.pending.take_to_pass(ALL, 1, self.limits), self.pending.open);
+        let passed = numbers(&parcel);
+        let passing =
+            Passing { peer: PEER, left_at: open, due: Some(open), declinable_until: self.now };
+        self.pending.note_passed(passing, parcel);
+        passed
+    }
+
+    fn commit(&mut self, batches: &[Arc<Batch>]) -> Settled {
+        let none = Hash::default();
+        let stored = StoredHeader { round: Round(0), time_ms: 0, contents: none, state: none };
+        let header = EpochCursor::new(Epochs(10), 0, none, none).expand(&stored, none, none);
+        let block = Block {
+            header,
+            contents: Body::default().contents(),
+            batches: BatchRef::list(batches),
+        };
+        let open = self.pending.open.next();
+        self.store.advance(open, Some(&block));
+        self.pending.advance(open, Some(&block), &self.store, |_| true)
+    }
+
+    /// Commits a block in which the peer's lane has only a payment of its own.
+    fn commit_beside_a_busy_peer(&mut self) -> Settled {
+        let other = self.cut(PEER, payments([200]));
+        self.commit(&[other])
+    }
+}
+
+#[test]
+fn a_transfer_is_sent_again_only_once_its_batch_is_dead_and_then_before_newer_ones() {
+    let mut lane = Lane::new();
+    lane.offer([1, 2]);
+    lane.send();
+    for _ in 0..=BATCH_LIFE {
+        lane.remind([1, 2]);
+        assert!(lane.send().1.is_empty());
+        lane.commit(&[]);
+    }
+    lane.offer([3]);
+    let (batch, sent) = lane.send();
+    assert_eq!(sent, [1, 2, 3]);
+    assert_eq!(lane.commit(&[batch]).taken, payments(1..=3).iter().map(Load::of).sum());
+    assert_eq!(lane.pending.held(), (Load::default(), None));
+}
+
+#[test]
+fn what_a_full_block_has_dropped_is_sent_again_on_a_reminder() {
+    let mut lane = Lane::new();
+    lane.offer([1, 2]);
+    let (batch, _) = lane.send();
+    lane.commit(&[batch]);
+    lane.remind([2]);
+    assert_eq!(lane.send().1, [2]);
+}
+
+#[test]
+fn what_no_client_waits_for_is_not_sent_again() {
+    let mut lane = Lane::new();
+    lane.offer([1, 2]);
+    lane.send();
+    lane.offer([3, 4]);
+    lane.pending.withdraw(payments([1, 3]).iter().map(OfferName::of).collect());
+    (0..=BATCH_LIFE).for_each(|_| _ = lane.commit(&[]));
+    assert_eq!(lane.send().1, [2, 4]);
+}
+
+#[test]
+fn a_pass_is_owed_by_its_peer_while_a_live_batch_holds_it() {
+    let mut lane = Lane::new();
+    lane.offer([1, 2, 3]);
+    lane.pass();
+    let late = lane.cut(PEER, payments([1, 2]));
+    assert_eq!([(); 2].map(|()| lane.commit_beside_a_busy_peer().losers), [vec![], vec![PEER]]);
+    lane.remind([1, 2, 3]);
+    assert_eq!(lane.send().1, [3]);
+    assert_eq!(lane.commit(&[late]).taken, payments([1, 2]).iter().map(Load::of).sum());
+}
+
+#[test]
+fn a_peer_cannot_keep_a_pass_alive_in_batches_that_no_block_takes() {
+    let mut lane = Lane::new();
+    lane.offer([1]);
+    lane.pass();
+    for _ in 0..=BATCH_LIFE {
+        lane.cut(PEER, payments([1]));
+        lane.commit(&[]);
+    }
+    assert_eq!(lane.send().1, [1]);
+}
+
+#[test]
+fn only_the_excess_of_what_was_lost_is_passed_again_and_only_once() {
+    let mut lane = Lane::new();
+    lane.offer(1..=6);
+    let passed = [(); 3].map(|()| {
+        let passed = lane.pass();
+        (0..BATCH_LIFE).for_each(|_| _ = lane.commit_beside_a_busy_peer());
+        passed
+    });
+    assert_eq!(passed, [vec![1, 2, 3, 4, 5, 6], vec![3, 4, 5, 6], vec![]]);
+    assert_eq!(lane.send().1, [1, 2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn a_prompt_refusal_costs_a_transfer_no_try_and_a_late_one_does() {
+    for (delay, tries) in [(0, 5), (1, 2)] {
+        let mut lane = Lane::new();
+        lane.offer(1..=3);
+        let is_passed = |_: &u8| {
+            let first = payments(lane.pass()).first().map(OfferName::of);
+            let now = lane.now + Duration::from_millis(delay);
+            first.is_some_and(|first| lane.pending.on_declined(PEER, first, now))
+        };
+        assert_eq!((0..5).take_while(is_passed).count(), tries);
+    }
+}
+
+#[test]
+fn a_flood_from_clients_or_from_peers_leaves_room_for_the_other() {
+    for (own, passed) in [(200, 10), (10, 200)] {
+        let mut lane = Lane::new();
+        lane.offer(0..own);
+        lane.pending.carry(payments(0..passed), lane.limits);
+        let (own, carried) = lane.pending.take_for_batch(20 * lane.limits.share);
+        assert_eq!((own.0.len().min(carried.0.len()), own.0.len() + carried.0.len()), (10, 40));
+    }
+}
