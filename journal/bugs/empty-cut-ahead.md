@@ -17,4 +17,6 @@ After a late block the next leader therefore has every cut already, and proposes
 | The margin of 20 ms on each cut that 0.2 had | 130 | It adds 8 ms to every payment, and broke seven other stories |
 | A block after a late one is due 12 or 20 ms later | 154; 165 | The limit is 144 |
 
+**Later.** Under version 6 and with votes on their own connections, the count was 146. In a committee with no relays and light blocks, the cut now stays open for as many batches as a block has ticks, which gave 132.
+
 **Test.** `lying_lanes_delay_as_few_payments_with_other_seeds`, which was expected to fail, and keeps its seeds and its limit.

@@ -108,9 +108,7 @@ impl Ticks {
             self.tick(lane, rounds, flow, cx);
             self.plan_next(open, cx);
         }
-        // After a late block the next leader proposes at once if it has every cut. So a cut that went
-        // ahead empty stays open for one batch (journal/bugs/empty-cut-ahead.md).
-        if self.cut > open && cx.batch_store.waiting_in(lane).all(|it| it.height() < self.cut) {
+        if self.is_open(lane, open, cx) {
             self.send_transfers(lane, false, flow, cx);
         }
         let is_untold = self.told < open && cx.tuning.ticks(cx.columns).len() == 1;
@@ -126,6 +124,16 @@ impl Ticks {
         if self.cut == open {
             self.vouching.vouch_ahead(lane, self.cut, rounds, cx);
         }
+    }
+
+    /// Whether new transfers go at once. After a late block the next leader proposes as soon as it has every
+    /// cut, so a cut that went ahead stays open (journal/bugs/empty-cut-ahead.md). Where batches are dear,
+    /// that is only until the lane has one that is not empty.
+    fn is_open(&self, lane: ValidatorId, open: Height, cx: &Context) -> bool {
+        let are_dear = cx.columns.has_relays() || cx.has_heavy_blocks() || cx.is_backlogged();
+        let most = if are_dear { 1 } else { cx.tuning.ticks(cx.columns).len() };
+        let ahead = cx.batch_store.waiting_in(lane).filter(|it| it.height() >= self.cut);
+        self.cut > open && ahead.count() < most
     }
 
     /// The same ticks come in each block time, however late the open block is.
