@@ -470,3 +470,14 @@ tests:
         eval_time: 1m
         exp_samples:
           - {labels: '{alertname="KeyturnSignerRefuses"}', value: 1}
+  - name: a balance that runs out, beside one that swings and one that falls slowly
+    interval: 1m
+    input_series:
+      - {series: 'keyturn_gateway_balance{job="keyturn-gateway", instance="draining"}', values: 4000-100x20}
+      - {series: 'keyturn_gateway_balance{job="keyturn-gateway", instance="slow"}', values: 4000-10x20}
+      - {series: 'keyturn_gateway_balance{job="keyturn-gateway", instance="swinging"}', values: 900+0x9 500 900 400 900 600 900 500 900 400 900 900}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="KeyturnGatewayBalanceRunningOut", instance="draining"}', value: 1}

@@ -384,6 +384,14 @@ groups:
           summary: "{{ $labels.instance }} has many of its payments rejected"
           description: Check the account's balance. A rejection is final, so each needs a new reference.
           runbook: docs/runbook.md#keyturngatewayrejections
+      - alert: KeyturnGatewayBalanceRunningOut
+        expr: predict_linear(keyturn_gateway_balance[15m], 1800) < 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "At its present rate, the account of {{ $labels.instance }} is empty within half an hour"
+          description: Pay money into it. A payment that it does not cover is rejected for good.
+          runbook: docs/runbook.md#keyturngatewaybalancerunningout
       - alert: KeyturnGatewayUnanchored
         expr: keyturn_gateway_anchored == 0
         for: 5m

@@ -17,5 +17,7 @@ scrape_configs:
       # The address that you give to `keyturn signer --metrics`.
       - targets: ["127.0.0.1:7652"]
   - job_name: keyturn-gateway
+    # For the balance and its alert, give the token of the gateway's `--read-token-file`:
+    # authorization: {credentials_file: /etc/prometheus/keyturn-read-token}
     static_configs:
       - targets: ["127.0.0.1:7650"]

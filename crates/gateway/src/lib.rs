@@ -2,6 +2,7 @@
 //! with what it has verified. No repeat of a request rests on anything that it keeps (journal/gateway.md).
 
 pub mod cursor;
+mod log;
 mod messaging;
 mod metrics;
 mod open_holds;
@@ -39,7 +40,7 @@ use self::refusal::{Answer, Refusal};
 pub use self::secret::Secret;
 use self::times::Times;
 pub use self::tls::read_tls;
-pub use self::token::Token;
+pub use self::token::{Token, Tokens};
 
 /// Room for all the payments that a teller takes, so that a caller hears "busy" before it loses its
 /// connection.
@@ -80,7 +81,7 @@ pub struct Gateway {
     /// Reads the checkpoint that the operators have published by now.
     pub published: Box<dyn Fn() -> anyhow::Result<Option<Checkpoint>> + Send + Sync>,
     pub messaging: Messaging,
-    pub token: Token,
+    pub tokens: Tokens,
     pub tls: Option<TlsAcceptor>,
 }
 
@@ -90,6 +91,7 @@ struct App {
     connections: Arc<Connections>,
     readiness: Readiness,
     metrics: Metrics,
+    refusals: log::Refusals,
     times: Times,
     present: Present,
     payments: Semaphore,
@@ -117,6 +119,7 @@ impl Gateway {
             connections: connections.clone(),
             readiness: Readiness::default(),
             metrics: Metrics::default(),
+            refusals: log::Refusals::default(),
             times: Times::default(),
             present: Present::default(),
             ends: Semaphore::new(MAX_ENDS),

@@ -1,10 +1,11 @@
-//! Prometheus metrics. They need no token, so they name no amount and no account.
+//! Prometheus metrics. They need no token, so they name no amount and no account. Only the token that
+//! reads gets the balance too.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use keyturn_chain::Outcome;
+use keyturn_chain::{Action, Amount, Outcome, Reference};
 use keyturn_client::{Paid, Stages, Statistics};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -12,7 +13,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
-use crate::App;
+use crate::{App, log};
 
 const WAIT_BUCKETS_S: [f64; 12] = [0.1, 0.25, 0.5, 0.75, 0.9, 1.0, 1.25, 1.5, 2.0, 5.0, 10.0, 30.0];
 
@@ -35,7 +36,7 @@ impl Default for Metrics {
         ] {
             drop(payments.get_or_create(&[("result", result)]));
         }
-        for status in [200, 400, 401, 429, 503, 504] {
+        for status in [200, 400, 401, 403, 429, 503, 504] {
             drop(answers.get_or_create(&[("status", status)]));
         }
         Self { payments, answers, indexed_height: 0.into(), waits: Histogram::new(WAIT_BUCKETS_S) }
@@ -43,8 +44,13 @@ impl Default for Metrics {
 }
 
 impl Metrics {
-    /// `paid` is `None` if no outcome came in time.
-    pub fn count_payment(&self, paid: Option<&Paid>, wait: Duration) {
+    /// Counts and logs it. `paid` is `None` if no outcome came in time.
+    pub fn note_payment(
+        &self,
+        (reference, action): (Reference, &Action),
+        paid: Option<&Paid>,
+        wait: Duration,
+    ) {
         use keyturn_client::Error::*;
         let result = match paid {
             // Only a claim pays nothing.
@@ -70,13 +76,14 @@ impl Metrics {
             Some(Paid::Refused(_)) | None => "unknown",
         };
         self.payments.get_or_create(&[("result", result)]).inc();
+        log::order(reference, action, result, paid);
     }
 
     pub fn count_answer(&self, status: StatusCode) {
         self.answers.get_or_create(&[("status", status.as_u16())]).inc();
     }
 
-    pub fn scrape(&self, app: &App) -> Registry {
+    pub fn scrape(&self, app: &App, balance: Option<Amount>) -> Registry {
         let (mut scrape, counts) =
             (Registry::with_prefix("keyturn_gateway"), app.teller().counts());
         scrape.register("payments", "Requests to pay, by how they ended", self.payments.clone());
@@ -108,6 +115,10 @@ impl Metrics {
             ("http_connections", "Open connections of callers", app.connections.count() as u64),
         ] {
             scrape.register(name, help, ConstGauge::<u64>::new(value));
+        }
+        if let Some(Amount(units)) = balance {
+            let help = "The account's proved balance. It takes the token of --read-token-file";
+            scrape.register("balance", help, ConstGauge::new(units as f64));
         }
         scrape
     }

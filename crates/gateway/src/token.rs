@@ -1,4 +1,4 @@
-//! The secret that callers show. Whoever has it can spend the account's money.
+//! The secrets that callers show.
 
 use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
@@ -11,6 +11,36 @@ use keyturn_files::files;
 
 /// Nothing limits how often a caller may guess.
 const LEAST_LETTERS: usize = 16;
+
+/// What a caller may do.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Right {
+    Read,
+    Spend,
+}
+
+pub struct Tokens {
+    spending: Token,
+    reading: Option<Token>,
+}
+
+impl Tokens {
+    /// As [`Token::open`].
+    pub fn open(spending: &Path, reading: Option<&Path>) -> Result<Self> {
+        let (spending, reading) = (Token::open(spending)?, reading.map(Token::open).transpose()?);
+        let differ = reading.as_ref().is_none_or(|it| it.0 != spending.0);
+        ensure!(differ, "the token that only reads must differ from the one that spends");
+        Ok(Self { spending, reading })
+    }
+
+    /// What the header `Authorization` gives.
+    pub(crate) fn right_in(&self, header: &str) -> Option<Right> {
+        if self.spending.is_in(header) {
+            return Some(Right::Spend);
+        }
+        self.reading.as_ref()?.is_in(header).then_some(Right::Read)
+    }
+}
 
 /// The token's hash, so that a comparison does not show even its length.
 pub struct Token(Hash);
@@ -28,7 +58,7 @@ impl Token {
         }
         let (token, name) = (Self::text_in(path)?, path.display());
         let is_private = path.metadata()?.permissions().mode() & 0o006 == 0;
-        ensure!(is_private, "every user can open {name}, and so pay. Run chmod o-rw on it");
+        ensure!(is_private, "every user can open {name}. Run chmod o-rw on it");
         Ok(Self(Hash::raw(token.as_bytes())))
     }
 
@@ -44,7 +74,7 @@ impl Token {
     }
 
     /// Whether the header `Authorization` shows it.
-    pub(crate) fn is_in(&self, header: &str) -> bool {
+    fn is_in(&self, header: &str) -> bool {
         header.split_once(' ').is_some_and(|(scheme, shown)| {
             let shown = Hash::raw(shown.trim().as_bytes());
             scheme.eq_ignore_ascii_case("bearer")

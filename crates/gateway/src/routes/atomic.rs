@@ -6,7 +6,7 @@ use std::time::Instant;
 use axum::Json;
 use axum::extract::State;
 use keyturn_api::ErrorCode;
-use keyturn_client::{Error, Paid, Record};
+use keyturn_client::{Error, Paid, Payment, Record};
 use keyturn_payments::{Found, find};
 use keyturn_serve::extract::Payload;
 
@@ -33,7 +33,7 @@ pub async fn pay_atomically(
     app.readiness.require_running()?;
     let list = Vec::from_iter(requests.iter().map(PaymentRequest::payment));
     let texts = Vec::from_iter(requests.iter().map(|it| &it.reference.0));
-    let paid = app.pay_list(list.len(), app.teller().pay_atomically_as(&list, &texts)).await?;
+    let paid = app.pay_list(&list, app.teller().pay_atomically_as(&list, &texts)).await?;
     app.queued_read(app.answer_list(&requests, paid)).await.map(Json)
 }
 
@@ -55,21 +55,21 @@ fn is_for_another(cause: &Error) -> bool {
 }
 
 impl App {
-    /// Waits for an atomic bulk of `count` payments within the limits of a read, and counts their results.
+    /// Waits for an atomic bulk of `payments` within the limits of a read, and counts their results.
     pub(super) async fn pay_list(
         &self,
-        count: usize,
+        payments: &[Payment],
         paying: impl Future<Output = keyturn_client::Result<Vec<Paid>>>,
     ) -> Answer<Vec<Paid>> {
         let _place = self.reads.try_acquire().map_err(|_| Refusal::busy("reads"))?;
         let start = Instant::now();
         let paid = in_time(async { Ok(paying.await) }).await;
-        for place in 0..count {
+        for (place, Payment { reference, action, .. }) in payments.iter().enumerate() {
             let own = paid.as_ref().ok().map(|all| match all {
                 Ok(all) => all[place].clone(),
                 Err(error) => Paid::Refused(error.clone()),
             });
-            self.metrics.count_payment(own.as_ref(), start.elapsed());
+            self.metrics.note_payment((*reference, action), own.as_ref(), start.elapsed());
         }
         Ok(paid?.inspect_err(|error| self.readiness.note(error))?)
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use keyturn_chain::{Height, Hold, Outcome, TransferId};
+use keyturn_chain::{Action, Height, Hold, Outcome, TransferId};
 use keyturn_client::{HoldState, Paid, Record};
 use keyturn_serve::extract::Path;
 
@@ -109,9 +109,15 @@ impl App {
             )));
         }
         if let HoldState::Open { .. } = state {
+            let (teller, pledge) = (self.teller(), Arc::new(hold.pledge.clone()));
+            let reference = pledge.reference;
             let paid = match end {
-                End::Accept => self.pay(self.teller().accept(&hold)).await?,
-                End::Decline => self.pay(self.teller().decline(&hold)).await?,
+                End::Accept => {
+                    self.pay((reference, &Action::Accept(pledge)), teller.accept(&hold)).await?
+                }
+                End::Decline => {
+                    self.pay((reference, &Action::Decline(pledge)), teller.decline(&hold)).await?
+                }
             };
             let record = match paid {
                 Paid::Now(record) | Paid::Before(record) => record,

@@ -296,14 +296,14 @@ impl App {
         let (Instruction { text, spellings, action, details, .. }, teller) =
             (instruction, self.teller());
         if let Some(Claim { reference, memo }) = instruction.claim.clone() {
-            return self
-                .pay(teller.pay_lasting(reference, Claim::action(teller.account()), memo))
-                .await;
+            let action = Claim::action(teller.account());
+            let claiming = teller.pay_lasting(reference, action.clone(), memo);
+            return self.pay((reference, &action), claiming).await;
         }
-        let (action, memo, deadline) =
-            (action.clone(), details.memo.clone(), instruction.deadline());
-        self.pay(teller.pay_transaction(Transaction { text, spellings, action, memo, deadline }))
-            .await
+        let (order, memo) = ((instruction.reference, action), details.memo.clone());
+        let (action, deadline) = (action.clone(), instruction.deadline());
+        let transaction = Transaction { text, spellings, action, memo, deadline };
+        self.pay(order, teller.pay_transaction(transaction)).await
     }
 
     async fn status(

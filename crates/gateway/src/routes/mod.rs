@@ -14,9 +14,10 @@ mod terms;
 
 use std::sync::Arc;
 
-use axum::extract::{Request, State};
-use axum::http::Uri;
+use axum::extract::{MatchedPath, Request, State};
 use axum::http::header::AUTHORIZATION;
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, Uri};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::{Router, middleware};
@@ -29,12 +30,15 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::refusal::Refusal;
+use crate::refusal::{Answer, Refusal};
+use crate::token::Right;
 use crate::wire::ErrorBody;
 use crate::{App, PLACE_PATIENCE, paths};
 
-/// Every other path needs the token.
+/// Every other path needs a token.
 const PUBLIC: [&str; 4] = [HEALTH, READY, METRICS, OPENAPI];
+/// These take a body, and sign nothing. Any other route that takes one needs the token that spends.
+const READS_BY_POST: [&str; 2] = [paths::DRAW_TERMS, paths::CHECK_TERMS];
 
 #[derive(OpenApi)]
 #[openapi(
@@ -93,13 +97,13 @@ fn with_token(mut description: utoipa::openapi::OpenApi) -> utoipa::openapi::Ope
 
 /// Checks the token before any body is read, and counts the answer.
 async fn admit(State(app): State<Arc<App>>, request: Request, next: Next) -> Response {
-    let shown = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let is_admitted = shown.is_some_and(|it| app.gateway.token.is_in(it));
-    let response = if PUBLIC.contains(&request.uri().path()) {
-        next.run(request).await
-    } else if is_admitted {
+    let (parts, body) = request.into_parts();
+    let response = if PUBLIC.contains(&parts.uri.path()) {
+        next.run(Request::from_parts(parts, body)).await
+    } else if let Err(refusal) = app.require_right(&parts) {
+        refusal.into_response()
+    } else {
         // The caller that has waited longest has the quietest connection, and must not lose it.
-        let (parts, body) = request.into_parts();
         let _signing = (!parts.method.is_safe() && app.readiness.require_running().is_ok())
             .then(|| app.signing.clone());
         match connection(&parts).owe() {
@@ -112,12 +116,32 @@ async fn admit(State(app): State<Arc<App>>, request: Request, next: Next) -> Res
             Some(_owed) => next.run(Request::from_parts(parts, body)).await,
             None => Refusal::busy("requests on connections of their own").into_response(),
         }
-    } else {
-        let remedy = "send the header Authorization: Bearer TOKEN, with the token of --token-file";
-        Refusal::new(401, "unauthorized", remedy).into_response()
     };
     app.metrics.count_answer(response.status());
     response
+}
+
+impl App {
+    fn right_in(&self, headers: &HeaderMap) -> Option<Right> {
+        self.gateway.tokens.right_in(headers.get(AUTHORIZATION)?.to_str().ok()?)
+    }
+
+    fn require_right(&self, request: &Parts) -> Answer<()> {
+        let only_reads = request.method.is_safe() || READS_BY_POST.contains(&request.uri.path());
+        let refusal = match self.right_in(&request.headers) {
+            Some(Right::Spend) => return Ok(()),
+            Some(Right::Read) if only_reads => return Ok(()),
+            Some(Right::Read) => Refusal::new(403, "not_permitted", "this token only reads"),
+            None => {
+                let remedy =
+                    "send the header Authorization: Bearer TOKEN, with the token of --token-file";
+                Refusal::new(401, "unauthorized", remedy)
+            }
+        };
+        let route = request.extensions.get().map(MatchedPath::as_str);
+        self.refusals.note(connection(request).address, route, &refusal.body.error.code);
+        Err(refusal)
+    }
 }
 
 /// A caller would take a 404 for a payment as "unpaid".

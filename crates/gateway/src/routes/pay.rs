@@ -87,7 +87,8 @@ impl App {
             let is_hold = matches!(payment.action, Action::Hold { .. });
             Ok(if is_hold { self.present.height(self.light()).await } else { None })
         };
-        let (paid, start) = tokio::try_join!(self.pay(paying), start)?;
+        let (paid, start) =
+            tokio::try_join!(self.pay((payment.reference, &payment.action), paying), start)?;
         let (record, earlier) = match paid {
             Paid::Now(record) if start.is_none_or(|start| record.height <= start) => {
                 (self.as_of(start, record).await?, false)
@@ -115,13 +116,14 @@ impl App {
     /// Waits for a teller's call within the time limit, and counts its result.
     pub(super) async fn pay(
         &self,
+        order: (Reference, &Action),
         paying: impl Future<Output = keyturn_client::Result<Paid>>,
     ) -> Answer<Paid> {
         self.readiness.require_running()?;
         let start = Instant::now();
         let paid =
             timeout(COMMIT_TIMEOUT, paying).await.ok().map(|it| it.unwrap_or_else(Paid::Refused));
-        self.metrics.count_payment(paid.as_ref(), start.elapsed());
+        self.metrics.note_payment(order, paid.as_ref(), start.elapsed());
         if let Some(Paid::Refused(error)) = &paid {
             self.readiness.note(error);
         }

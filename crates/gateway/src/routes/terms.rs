@@ -98,7 +98,7 @@ pub async fn settle(
     app.readiness.require_running()?;
     let settlement = async { Ok(terms.settlement(app.light(), attempt.unwrap_or(1)).await?) };
     let legs = app.read(settlement).await?.payments;
-    let paid = app.pay_list(legs.len(), app.teller().pay_atomically(&legs)).await?;
+    let paid = app.pay_list(&legs, app.teller().pay_atomically(&legs)).await?;
     // A conflict of one leg leaves the others with no outcome.
     let rival = paid.iter().zip(&legs).find_map(|(paid, leg)| match paid {
         Paid::Conflict(other) => Some(conflict(other, leg.reference)),

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use keyturn_chain::Height;
 use keyturn_client::{Client, Wallet};
-use keyturn_gateway::{Gateway, Messaging, Secret, Token, read_tls};
+use keyturn_gateway::{Gateway, Messaging, Secret, Tokens, read_tls};
 use keyturn_node::signals;
 use serde_json::json;
 
@@ -31,12 +31,18 @@ pub struct Args {
     /// The file with the token that callers must show. It is made if it is missing
     #[arg(long, value_name = "FILE")]
     token_file: PathBuf,
+    /// The file with a second token, which can read and cannot spend. It is made if it is missing
+    #[arg(long, value_name = "FILE")]
+    read_token_file: Option<PathBuf>,
     /// Speak TLS, with this chain of certificates in PEM
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
     /// The certificate's private key, in PEM
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
+    /// Take only callers whose certificate one of these authorities has issued, in PEM
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    client_ca: Option<PathBuf>,
     /// Listen beyond this machine with no TLS. Whoever can read that traffic can take the money
     #[arg(long, conflicts_with = "tls_certificate")]
     allow_plain_http: bool,
@@ -56,8 +62,12 @@ impl Args {
     pub fn run(self) -> Result<Report> {
         let addresses = self.addresses()?;
         let files = self.tls_certificate.as_deref().zip(self.tls_key.as_deref());
-        let tls = files.map(|(chain, key)| read_tls(chain, key)).transpose().code(BAD_INPUT)?;
-        let token = Token::open(&self.token_file).code(BAD_INPUT)?;
+        let tls = files
+            .map(|(chain, key)| read_tls(chain, key, self.client_ca.as_deref()))
+            .transpose()
+            .code(BAD_INPUT)?;
+        let tokens =
+            Tokens::open(&self.token_file, self.read_token_file.as_deref()).code(BAD_INPUT)?;
         self.logs.start()?;
         signals::ignore_reloads()?;
         exit_on_panic();
@@ -89,7 +99,7 @@ impl Args {
             let listener = keyturn_node::listen(&addresses);
             let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
             let stop = stop_signal();
-            Gateway { teller, names, search, published, messaging, token, tls }
+            Gateway { teller, names, search, published, messaging, tokens, tls }
                 .serve(listener, stop)
                 .await?;
             Ok(Report::new(&json!({"stopped": true}), "Stopped"))

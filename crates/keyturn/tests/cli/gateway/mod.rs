@@ -1,5 +1,6 @@
 //! The gateway, as a bank's systems call it.
 
+mod access;
 mod atomic;
 mod clearing;
 mod copies;
@@ -73,6 +74,12 @@ impl Gateway {
 
     pub fn pay(&self, body: &Value) -> (u16, Value) {
         send(self.request(Method::POST, "/v1/payments").json(body))
+    }
+
+    /// All metrics, by the token in the file `reader`.
+    pub fn scrape(&self, sandbox: &Sandbox) -> Value {
+        let reader = Token::text_in(&sandbox.path("reader")).unwrap();
+        ok(send(http().get(format!("{}/metrics", self.url)).bearer_auth(reader)))
     }
 
     pub fn metric(&self, series: &str) -> u64 {

@@ -146,7 +146,7 @@ fn callers_past_its_open_files_hear_busy_and_no_waiting_payment_loses_its_connec
 #[ignore = "needs promtool"]
 fn prometheus_reads_its_metrics_and_they_have_every_series_of_its_alerts() {
     let (sandbox, _net) = with_bank(&quick(1));
-    let metrics = Gateway::start(&sandbox, "--from bank").read("/metrics");
+    let metrics = Gateway::start(&sandbox, "--from bank --read-token-file reader").scrape(&sandbox);
     let (metrics, file) = (metrics.as_str().unwrap(), sandbox.path("metrics"));
     std::fs::write(&file, metrics).unwrap();
     let mut check = sandbox.command("promtool");

@@ -37,7 +37,7 @@ fn described(scrape: &str) -> String {
 #[test]
 fn the_page_has_every_metric_of_a_node_a_signer_and_a_gateway() {
     let (sandbox, net) = with_bank(&quick(4));
-    let gateway = Gateway::start(&sandbox, "--from bank");
+    let gateway = Gateway::start(&sandbox, "--from bank --read-token-file reader");
     // Two metrics show only while a validator is missing and an account has paid lately.
     net.kill(&[3]).unwrap();
     let mut node = String::new();
@@ -49,9 +49,9 @@ fn the_page_has_every_metric_of_a_node_a_signer_and_a_gateway() {
     });
     let (_signer, address) = Signer::with_metrics(&sandbox);
     let signer = ok(send(http().get(format!("http://{address}/metrics"))));
+    let gateway = gateway.scrape(&sandbox);
     let [node, signer, gateway] =
-        [&node, signer.as_str().unwrap(), gateway.read("/metrics").as_str().unwrap()]
-            .map(described);
+        [&node, signer.as_str().unwrap(), gateway.as_str().unwrap()].map(described);
     let parts = format!("## A node\n\n{node}## A signer\n\n{signer}## A gateway\n\n{gateway}");
     hold_page("metrics.md", &format!("{INTRODUCTION}{parts}"));
 }
