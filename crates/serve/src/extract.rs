@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Json;
-use axum::body::Body;
+use axum::body::{Body, BodyDataStream};
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER};
 use axum::http::request::Parts;
@@ -117,6 +117,22 @@ pub fn connection(parts: &Parts) -> &Arc<Connection> {
     parts.extensions.get().expect("the server names the connection of every request")
 }
 
+/// For a request that is refused by its head alone.
+pub fn discard_body(parts: &Parts, body: Body) {
+    if !body.is_end_stream() {
+        discard(connection(parts), body.into_data_stream(), Instant::now() + REQUEST_TIMEOUT);
+    }
+}
+
+/// Many clients read no answer until they have sent all, and closing would lose it.
+fn discard(connection: &Arc<Connection>, chunks: BodyDataStream, deadline: Instant) {
+    let until_discarded = connection.open_request(0);
+    tokio::spawn(async move {
+        drop(timeout_at(deadline, chunks.try_for_each(async |_| Ok(()))).await);
+        drop(until_discarded);
+    });
+}
+
 /// The body of a request, read within the limits on size and time.
 pub struct Payload<const MOST: usize = MAX_REQUEST_BYTES> {
     pub form: Form,
@@ -146,12 +162,7 @@ impl<S: Sync, const MOST: usize> FromRequest<S> for Payload<MOST> {
         };
         loop {
             if declared.max(bytes.len() as u64) > MOST as u64 {
-                // Many clients read no answer until they have sent all, and closing would lose it.
-                let until_discarded = connection.open_request(0);
-                tokio::spawn(async move {
-                    drop(timeout_at(deadline, chunks.try_for_each(async |_| Ok(()))).await);
-                    drop(until_discarded);
-                });
+                discard(&connection, chunks, deadline);
                 let message = format!("a request has at most {MOST} bytes");
                 return Err(ErrorCode::TooLarge.because(message).into());
             }

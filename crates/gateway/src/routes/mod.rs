@@ -22,7 +22,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::{Router, middleware};
 use keyturn_api::paths::{HEALTH, METRICS, OPENAPI, READY};
-use keyturn_serve::extract::connection;
+use keyturn_serve::extract::{connection, discard_body};
 use keyturn_serve::routes as common;
 use tokio::time::timeout;
 use utoipa::OpenApi;
@@ -101,6 +101,7 @@ async fn admit(State(app): State<Arc<App>>, request: Request, next: Next) -> Res
     let response = if PUBLIC.contains(&parts.uri.path()) {
         next.run(Request::from_parts(parts, body)).await
     } else if let Err(refusal) = app.require_right(&parts) {
+        discard_body(&parts, body);
         refusal.into_response()
     } else {
         // The caller that has waited longest has the quietest connection, and must not lose it.

@@ -91,6 +91,8 @@ fn with_a_client_ca_only_a_caller_with_its_certificate_and_the_token_pays() {
     let (token, own) = (r#"--oauth2-bearer "$(cat token)""#, "--cert core.pem --key core.key");
     assert_eq!(status(token), "000");
     assert_eq!(status(&format!("{token} --cert stranger.pem --key stranger.key")), "000");
-    assert_eq!((status(own), balance(&sandbox)), ("401".into(), 1000));
+    // Over HTTP/2, curl loses an answer that ends the stream before it has sent its body.
+    (0..10).for_each(|_| assert_eq!(status(own), "401"));
+    assert_eq!(balance(&sandbox), 1000);
     assert_eq!((status(&format!("{token} {own}")), balance(&sandbox)), ("200".into(), 999));
 }
