@@ -157,7 +157,7 @@ fn a_dated_account_whose_floor_is_left_in_the_future_pays_with_no_creation_time(
         [false, true]
     );
     let (gateway, order) = (Gateway::start(&sandbox, "--from bank"), orders(&sandbox));
-    let earlier = |name| ok(gateway.pay(&order(name, 1)))["earlier"].take();
+    let earlier = |name| ok(gateway.pay(&order(name, 1)))["earlier"] == true;
     assert_eq!(["later", "new", "new"].map(earlier), [true, false, true]);
 }
 

@@ -131,7 +131,7 @@ fn a_clearing_house_gets_from_a_new_asset_to_its_redemption() {
 fn a_bank_pays_once_through_two_gateways_and_hears_of_a_payment_with_curl() {
     let (_sandbox, output) = run_page("banks.md");
     for (words, count) in [
-        (r#""earlier":false"#, 1),
+        (r#""earlier":false"#, 0),
         (r#""earlier":true"#, 2),
         (r#""code":"unpaid""#, 1),
         ("verified by a certificate", 1),
