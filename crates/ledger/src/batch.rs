@@ -80,7 +80,8 @@ impl Batch {
         let room = (count as usize).min(rest.len() / LEAST_TRANSFER_BYTES);
         let (mut transfers, mut places) = (Vec::with_capacity(room), Vec::with_capacity(room));
         for _ in 0..count {
-            transfers.push(Transfer::bare(Order::deserialize(rest)?));
+            let order = Order::deserialize(rest)?;
+            transfers.push(Transfer { order, signatures: Signatures::default() });
             places.push(whole.len() - rest.len());
             let length = u32::deserialize(rest)? as usize;
             *rest = rest.get(length..).ok_or(io::ErrorKind::UnexpectedEof)?;

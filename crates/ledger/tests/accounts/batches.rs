@@ -49,6 +49,15 @@ fn a_batch_is_the_same_however_it_was_made() {
     }
 }
 
+#[test]
+fn a_rekey_keeps_its_proof_in_a_peers_batch() {
+    let bank = Bank::of_version_5(funded(1));
+    let made = batch(&[bank.transfer(0, 1, bank.rekey(0, 1, &signer_of(Suite::HYBRID, 9)))]);
+    let encoding = encode(&made);
+    assert_eq!(Batch::decode_first(&mut &encoding[..]).unwrap().transfers, made.transfers);
+    assert_eq!(Batch::decode(encoding.into()).unwrap().transfers, made.transfers);
+}
+
 /// Otherwise nodes that keep its bytes and nodes that encode it again would give it two hashes.
 #[test]
 fn whatever_decodes_in_place_has_no_other_encoding() {
