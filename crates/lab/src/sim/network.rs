@@ -132,6 +132,7 @@ impl Rule {
         self.only(|message| match message {
             Message::Response(Response { reply, .. }) => match reply {
                 Reply::Next { pieces, .. } | Reply::Bodies(pieces) => !pieces.is_empty(),
+                Reply::PackedBodies(_) => true,
                 other => matches!(other, Reply::Part(_)),
             },
             _ => false,

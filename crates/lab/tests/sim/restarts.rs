@@ -287,7 +287,7 @@ fn old_bodies_come_from_peers_that_took_no_part_in_the_catching_up() {
     // It takes a snapshot from one peer, and is in step before it hears of the others again.
     let quiet = network.impose(Rule::lose(1..6, 6));
     network.impose(Rule::lose(6, 0).only(|message| {
-        matches!(message, Message::Request(Request { ask: Ask::Bodies { first, .. }, .. }) if *first < Height(50))
+        matches!(message, Message::Request(Request { ask, .. }) if matches!(ask.plain(), Ask::Bodies { first, .. } if first < Height(50)))
     }));
     network.lift(cut);
     network.wait_for(|network| {

@@ -18,14 +18,15 @@ const REPLY_TIME: Duration = Duration::from_millis(200);
 
 /// Whether `request` is for bodies that the archive has, and the disk has not.
 pub fn is_for_archive(store: &ChainStore, request: &Request) -> bool {
-    let has = |stock: Stock| match request.ask {
+    let ask = request.ask.plain();
+    let has = |stock: Stock| match ask {
         Ask::Bodies { first, .. } => stock.signed.contains(&first.0),
         Ask::AnyBodies { first, .. } | Ask::LeanBodies { first, .. } => {
             stock.bodies.contains(&first.0)
         }
         _ => false,
     };
-    matches!(request.ask, Ask::Bodies { .. } | Ask::AnyBodies { .. } | Ask::LeanBodies { .. })
+    matches!(ask, Ask::Bodies { .. } | Ask::AnyBodies { .. } | Ask::LeanBodies { .. })
         && !has(store.stock())
         && has(store.kept_for_good())
 }

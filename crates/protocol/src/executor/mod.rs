@@ -282,7 +282,9 @@ impl Executor {
             }
             Task::OpenEarly => self.may_open_early = true,
             Task::PeerAt(peer, height) => self.fetcher.peer_at(peer, height),
-            Task::PeerLink { peer, dialect, .. } => self.fetcher.peer_speaks(peer, dialect),
+            Task::PeerLink { peer, dialect, round_trip } => {
+                self.fetcher.peer_link(peer, dialect, round_trip)
+            }
             Task::PeerGone(peer) => self.fetcher.peer_gone(peer),
             Task::FetchUpTo(last) => self.fetcher.last_to_fetch = last,
             Task::FetchFor(purpose) => self.fetcher.purpose = purpose,

@@ -2,12 +2,13 @@
 //!
 //! The side that asks is a part of the [executor](crate::executor).
 
+mod packing;
 mod server;
 mod wire;
 
+pub use packing::PackedPiece;
 pub use server::{serve, serve_bodies_from};
-pub(crate) use wire::Copies;
 pub use wire::{
-    Ask, EpochStartProof, Holdings, Piece, REPLY_BYTES, Reply, Request, Response, Stretch,
+    Ask, Copies, EpochStartProof, Holdings, Piece, REPLY_BYTES, Reply, Request, Response, Stretch,
 };
 pub(crate) use wire::{MAX_ITEMS, PIECE_BYTES};

@@ -44,6 +44,12 @@ fn answer<R: ChainReader + ?Sized>(
         | Ask::LeanBodies { first, count, offset, certificates } => {
             Reply::Bodies(reading.pieces(first, count.into(), offset, certificates)?)
         }
+        Ask::PackedBodies { first, count, offset, certificates, .. } => {
+            let pieces = reading.pieces(first, count.into(), offset, certificates)?;
+            let is_mostly_signatures =
+                copies != Copies::Lean && chain.witness_note(first).is_some();
+            if is_mostly_signatures { Reply::Bodies(pieces) } else { Reply::packing(pieces) }
+        }
         Ask::Stock => {
             let kept_for_good = chain.kept_for_good();
             Reply::Stock { held: chain.stock().and(&kept_for_good), kept_for_good }

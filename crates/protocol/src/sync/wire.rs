@@ -11,6 +11,7 @@ use keyturn_crypto::Hash;
 
 use keyturn_storage::{Extent, LogSegment, Stock};
 
+use super::PackedPiece;
 use crate::Dialect;
 
 /// A reply takes no further epoch, handover or body once it is this long.
@@ -61,6 +62,8 @@ pub enum Ask {
     LogSegment { number: u64, size: u64 },
     /// As `AnyBodies`, but one that is mostly signatures comes without them. It too needs protocol version 5.
     LeanBodies { first: Height, count: u8, offset: u32, certificates: bool },
+    /// Any of the three requests for bodies, whose pieces may come packed.
+    PackedBodies { copies: Copies, first: Height, count: u8, offset: u32, certificates: bool },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -105,6 +108,7 @@ pub enum Reply {
     /// What the sender keeps for good, and has just read back.
     Promise(Stock),
     LogSegment(LogSegment),
+    PackedBodies(#[borsh(deserialize_with = "short_list")] Vec<PackedPiece>),
 }
 
 impl Ask {
@@ -124,6 +128,7 @@ impl Ask {
             | Self::Promise { .. }
             | Self::LogSegment { .. }
             | Self::LeanBodies { .. } => Dialect::Four,
+            Self::PackedBodies { .. } => Dialect::Five,
         }
     }
 }
@@ -143,6 +148,7 @@ impl Reply {
             | Self::Stock { .. }
             | Self::Promise(_)
             | Self::LogSegment(_) => Dialect::Four,
+            Self::PackedBodies(_) => Dialect::Five,
         }
     }
 }
@@ -189,8 +195,8 @@ pub struct Piece {
 }
 
 /// Which copies of a body will do.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) enum Copies {
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Copies {
     #[default]
     Signed,
     /// Also one without its signatures, which gives receipts and the state, but fails an audit.
@@ -200,10 +206,48 @@ pub(crate) enum Copies {
 }
 
 impl Ask {
+    pub(crate) fn for_bodies(
+        copies: Copies,
+        first: Height,
+        count: u8,
+        offset: u32,
+        certificates: bool,
+    ) -> Self {
+        match copies {
+            Copies::Signed => Self::Bodies { first, count, offset, certificates },
+            Copies::Any => Self::AnyBodies { first, count, offset, certificates },
+            Copies::Lean => Self::LeanBodies { first, count, offset, certificates },
+        }
+    }
+
+    /// How it goes to a peer of `dialect`.
+    pub(crate) fn packed_for(self, dialect: Dialect) -> Self {
+        let (Self::Bodies { first, count, offset, certificates }
+        | Self::AnyBodies { first, count, offset, certificates }
+        | Self::LeanBodies { first, count, offset, certificates }) = self
+        else {
+            return self;
+        };
+        let packed =
+            Self::PackedBodies { copies: self.copies(), first, count, offset, certificates };
+        if packed.dialect() <= dialect { packed } else { self }
+    }
+
+    /// What it asks for, whether or not that may come packed.
+    pub fn plain(self) -> Self {
+        match self {
+            Self::PackedBodies { copies, first, count, offset, certificates } => {
+                Self::for_bodies(copies, first, count, offset, certificates)
+            }
+            plain => plain,
+        }
+    }
+
     pub(crate) fn copies(&self) -> Copies {
         match self {
             Self::AnyBodies { .. } => Copies::Any,
             Self::LeanBodies { .. } => Copies::Lean,
+            Self::PackedBodies { copies, .. } => *copies,
             _ => Copies::Signed,
         }
     }

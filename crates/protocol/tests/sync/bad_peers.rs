@@ -139,6 +139,9 @@ fn certificates(reply: &mut Reply) -> Vec<&mut Certificate> {
         }
         Reply::Runs(runs) => runs.iter_mut().map(|run| &mut run.certificate).collect(),
         Reply::Bodies(pieces) => pieces.iter_mut().flat_map(|it| &mut it.certificate).collect(),
+        Reply::PackedBodies(pieces) => {
+            pieces.iter_mut().flat_map(|it| &mut it.start.certificate).collect()
+        }
         Reply::Certificate(certificate) => vec![certificate],
         Reply::Nothing
         | Reply::Part(_)

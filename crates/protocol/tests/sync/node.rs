@@ -100,10 +100,10 @@ impl Node {
     }
 
     /// Gives the last peer that was linked a way of its own.
-    pub fn set_way(&mut self, round_trip: Duration, mib_takes: Duration) {
+    pub fn set_way(&mut self, dialect: Dialect, round_trip: Duration, mib_takes: Duration) {
         let index = self.peers.len() - 1;
         self.peers[index].2 = Way { round_trip, mib_takes, free_at: Duration::ZERO };
-        self.tell(Task::PeerLink { peer: peer(index), dialect: Dialect::Five, round_trip });
+        self.tell(Task::PeerLink { peer: peer(index), dialect, round_trip });
     }
 
     /// Queues a task for the next step.
@@ -140,7 +140,7 @@ impl Node {
             Output::Store(_) => unreachable!("no test here opens a height early"),
             Output::Job(job) => job.run().unwrap(),
             Output::Send(to, request) => {
-                self.asked.push((to, request.ask));
+                self.asked.push((to, request.ask.plain()));
                 let Peer::Validator(ValidatorId(index)) = to else { panic!("no guest is linked") };
                 let (disk, conduct, way) = &mut self.peers[index as usize];
                 if let Some(response) = conduct(serve(disk, request).unwrap()) {

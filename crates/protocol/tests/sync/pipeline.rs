@@ -5,12 +5,12 @@ use std::rc::Rc;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use keyturn_chain::{Genesis, Height, encode};
+use keyturn_chain::{Genesis, Height, decode, encode};
 use keyturn_crypto::Hash;
 use keyturn_ledger::State;
-use keyturn_protocol::Task;
 use keyturn_protocol::executor::{Input, Settings, VerifiedSlice};
-use keyturn_protocol::sync::{Ask, Piece, Reply, Response};
+use keyturn_protocol::sync::{Ask, PackedPiece, Piece, Reply, Response};
+use keyturn_protocol::{Dialect, Task};
 use keyturn_storage::{ChainReader, ChainWriter, MemoryChain};
 
 use crate::network::{Network, settings};
@@ -50,8 +50,19 @@ fn spoiling(seed: u64, spoil: Spoil) -> impl FnMut(Response) -> Option<Response>
         Reply::Bodies(pieces) if !pieces.is_empty() && draw(3) == 0 => {
             spoil(pieces, draw(usize::MAX)).map(|()| response)
         }
+        Reply::PackedBodies(packed) if draw(3) == 0 => {
+            let mut pieces = Vec::from_iter(packed.iter().map(unpacked));
+            spoil(&mut pieces, draw(usize::MAX))?;
+            Some(Response { reply: Reply::Bodies(pieces), ..response })
+        }
         _ => Some(response),
     }
+}
+
+fn unpacked(packed: &PackedPiece) -> Piece {
+    let mut bytes = Vec::new();
+    packed.unpack_onto(&mut bytes).unwrap();
+    Piece { bytes, ..packed.start.clone() }
 }
 
 /// It gets a number to choose by. `None` is silence.
@@ -63,6 +74,7 @@ fn catch_up_beside(spoil: Spoil, mib_takes: impl Fn(&mut dyn FnMut(usize) -> usi
     let (genesis, before, source) = &*HEAVY;
     for seed in 0..12 {
         let (mut draw, bad) = (draws(seed), |index: u64| spoiling(100 * index + seed, spoil));
+        let dialect = [Dialect::Four, Dialect::Five][seed as usize / 2 % 2];
         let mut node = if seed % 2 == 0 {
             returning((genesis, on_four_cores()), before, source, bad(1))
         } else {
@@ -70,9 +82,9 @@ fn catch_up_beside(spoil: Spoil, mib_takes: impl Fn(&mut dyn FnMut(usize) -> usi
             node.link_with(source, TIP, bad(1));
             node
         };
-        node.set_way(ROUND_TRIP, mib_takes(&mut draw));
+        node.set_way(dialect, ROUND_TRIP, mib_takes(&mut draw));
         node.link_with(source, TIP, bad(2));
-        node.set_way(ROUND_TRIP, mib_takes(&mut draw));
+        node.set_way(dialect, ROUND_TRIP, mib_takes(&mut draw));
         node.take_steps(draw(3));
         node.link(source);
         let (start, mut running) = (node.now, Vec::new());
@@ -133,6 +145,69 @@ fn peers_that_lie_about_where_a_body_ends_cost_only_time() {
         Some(())
     };
     catch_up_beside(misplace, |_| Duration::ZERO);
+}
+
+#[test]
+fn a_flipped_bit_in_a_packed_piece_costs_only_time() {
+    let (genesis, before, source) = &*HEAVY;
+    for seed in 0..20 {
+        let (mut node, mut draw) =
+            (Node::start(genesis, before.backup(), on_four_cores()), draws(seed));
+        node.link_with(source, TIP, move |mut response| {
+            if let Reply::PackedBodies(pieces) = &mut response.reply {
+                // The length that it claims comes last.
+                let mut bytes = encode(&pieces[0]);
+                let from_the_end = draw([4, bytes.len()][seed as usize % 2]);
+                *bytes.iter_mut().nth_back(from_the_end)? ^= 1 << draw(8);
+                pieces[0] = decode(&bytes).ok()?;
+            }
+            Some(response)
+        });
+        node.set_way(Dialect::Five, ROUND_TRIP, Duration::ZERO);
+        node.take_steps(4);
+        node.link(source);
+        assert!(node.catch_up_with(source) < Duration::from_secs(3), "seed {seed}");
+    }
+}
+
+/// The bytes that each peer sends to a node that catches up. `ways` has their dialects, their round trips
+/// and the time that they take for a MiB, in milliseconds.
+fn bytes_from(ways: &[(Dialect, u64, u64)]) -> Vec<usize> {
+    let (genesis, before, source) = &*HEAVY;
+    let mut node = Node::start(genesis, before.backup(), on_four_cores());
+    let link = |&(dialect, round_trip, mib_takes): &_| {
+        let sent = Rc::new(Cell::new(0));
+        let counted = sent.clone();
+        node.link_with(source, TIP, move |response| {
+            if matches!(response.reply, Reply::Bodies(_) | Reply::PackedBodies(_)) {
+                counted.set(counted.get() + borsh::object_length(&response).unwrap());
+            }
+            Some(response)
+        });
+        node.set_way(dialect, Duration::from_millis(round_trip), Duration::from_millis(mib_takes));
+        sent
+    };
+    let sent = Vec::from_iter(ways.iter().map(link));
+    node.catch_up_with(source);
+    sent.iter().map(|it| it.get()).collect()
+}
+
+#[test]
+fn only_a_peer_of_the_new_dialect_packs_bodies() {
+    let plain: usize =
+        (1..=TIP.0).map(|it| HEAVY.2.body_bytes(Height(it)).unwrap().unwrap().len()).sum();
+    assert!(bytes_from(&[(Dialect::Four, 80, 0)])[0] >= plain);
+    // Each of these payments has a signature of its own, which is two fifths of it.
+    assert!(bytes_from(&[(Dialect::Five, 80, 0)])[0] < plain * 3 / 5);
+}
+
+#[test]
+fn far_peers_are_asked_only_if_near_ones_have_no_room() {
+    let (far, near) = ((Dialect::Five, 80, 20), (Dialect::Five, 2, 20));
+    let sent = bytes_from(&[far, far, far, far, near, near, near]);
+    assert!(sent[..4] == [0; 4] && !sent[4..].contains(&0), "{sent:?}");
+    let sent = bytes_from(&[far, far, (Dialect::Five, 2, 2000)]);
+    assert!(sent[0] + sent[1] > 2 * sent[2], "{sent:?}");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use keyturn_chain::{Height, encode};
 use keyturn_protocol::executor::Settings;
-use keyturn_protocol::sync::{Ask, Reply, Request, serve};
+use keyturn_protocol::sync::{Ask, Copies, Reply, Request, serve};
 use keyturn_storage::{ChainReader, MemoryChain};
 
 use crate::network::{LONG, Network};
@@ -19,6 +19,13 @@ fn any_request_gets_a_bounded_answer() {
                 Ask::Handovers { first: small },
                 Ask::Runs { first: number, count: u8::MAX },
                 Ask::Bodies { first: height, count: u8::MAX, offset: small, certificates: true },
+                Ask::PackedBodies {
+                    copies: Copies::Lean,
+                    first: height,
+                    count: u8::MAX,
+                    offset: small,
+                    certificates: true,
+                },
                 Ask::Part { height, index: small },
                 Ask::Certificate { height },
             ] {

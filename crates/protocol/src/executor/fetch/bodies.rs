@@ -12,7 +12,7 @@ use super::fetched::{BodySlice, Fetched, HashedSlice, Offered};
 use super::peers::{Peers, Worth};
 use crate::Peer;
 use crate::executor::Settings;
-use crate::sync::{Ask, Copies, MAX_ITEMS, PIECE_BYTES, Piece};
+use crate::sync::{Ask, Copies, MAX_ITEMS, PIECE_BYTES, PackedPiece};
 
 /// Small requests spread over more peers, whose links each start slowly.
 const REQUEST_BYTES: usize = 512 << 10;
@@ -30,7 +30,9 @@ const HANDED_BYTES: usize = 64 << 10;
 #[derive(Debug)]
 struct Whole {
     peer: Peer,
+    /// The length of its encoding, and how much of that came over the link.
     bytes: usize,
+    held_bytes: usize,
     stage: Stage,
 }
 
@@ -88,12 +90,13 @@ impl Bodies {
         window: usize,
     ) {
         self.hash_ahead(heights.clone());
-        let waiting = self.whole.values().map(|it| it.bytes);
-        let waiting: usize = waiting.chain(self.begun.values().map(Fetched::bytes)).sum();
-        let ahead = match waiting < MAX_WAITING_BYTES {
-            true => (MAX_WAITING_BYTES / self.usual_bytes).clamp(1, MAX_AHEAD),
+        let whole: usize = self.whole.values().map(|it| it.held_bytes).sum();
+        let begun: usize = self.begun.values().map(Fetched::held_bytes).sum();
+        let ahead = match whole + begun < MAX_WAITING_BYTES {
+            true => self.whole.len() + (MAX_WAITING_BYTES - whole) / self.usual_bytes,
             false => 1,
         };
+        let ahead = ahead.clamp(1, MAX_AHEAD);
         // A reply ends with the first long body, and the others would be asked for in vain.
         let most = if self.begun.is_empty() { REQUEST_BYTES / self.usual_bytes } else { 1 };
         let most = most.clamp(1, MAX_ITEMS);
@@ -170,12 +173,7 @@ impl Bodies {
     }
 
     fn request(&self, copies: Copies, first: Height, count: u8, offset: u32) -> Ask {
-        let certificates = self.certificates;
-        match copies {
-            Copies::Signed => Ask::Bodies { first, count, offset, certificates },
-            Copies::Any => Ask::AnyBodies { first, count, offset, certificates },
-            Copies::Lean => Ask::LeanBodies { first, count, offset, certificates },
-        }
+        Ask::for_bodies(copies, first, count, offset, self.certificates)
     }
 
     /// Asks for at most `room` further pieces of a body, and says for how many. `None` if no trusted
@@ -221,28 +219,35 @@ impl Bodies {
         peer: Peer,
         (asked, copies): (Range<Height>, Copies),
         mut offset: usize,
-        mut pieces: Vec<Piece>,
+        mut pieces: Vec<PackedPiece>,
         is_wanted: impl Fn(Height) -> bool,
     ) -> Result<Worth, Rejection> {
         // A piece that was asked for ahead of its turn may lie past the body's end.
-        pieces.retain(|piece| offset == 0 || !piece.bytes.is_empty());
+        pieces.retain(|piece| offset == 0 || piece.unpacked_bytes() > 0);
         let begun = self.begun.get(&(asked.start, peer));
         let is_owed = offset == 0 || begun.is_some_and(|it| it.next() * PIECE_BYTES == offset);
         let mut worth = if pieces.is_empty() && is_owed { Worth::Empty } else { Worth::Stale };
         let malformed = || Rejection::Malformed("a body's pieces have wrong lengths".to_owned());
-        if pieces.iter().map(|piece| piece.bytes.len()).sum::<usize>() > 2 * PIECE_BYTES {
+        if pieces.iter().map(|it| it.unpacked_bytes().max(it.held_bytes())).sum::<usize>()
+            > 2 * PIECE_BYTES
+        {
             return Err(malformed());
         }
         for (height, piece) in (asked.start.0..asked.end.0).map(Height).zip(pieces) {
-            let (offset, length) = (std::mem::take(&mut offset), piece.bytes.len());
+            let (offset, length) = (std::mem::take(&mut offset), piece.unpacked_bytes());
             let settings = schedule.committee_at(height).block_settings(self.first_settings);
             // A body adds an outcome and two postings to each transfer, which at most triples it.
             let max_bytes = 4 * settings.max_block_bytes as usize;
-            if (!piece.is_last && length != PIECE_BYTES) || offset + length > max_bytes {
+            let is_cut_rightly =
+                length == PIECE_BYTES || (piece.start.is_last && length < PIECE_BYTES);
+            if !is_cut_rightly || !piece.shows_its_start() || offset + length > max_bytes {
                 return Err(malformed());
             }
             // A pruned body would fit its header, but this node may have to keep its signatures.
-            if copies == Copies::Signed && offset == 0 && Body::is_pruned_encoding(&piece.bytes) {
+            if copies == Copies::Signed
+                && offset == 0
+                && Body::is_pruned_encoding(&piece.start.bytes)
+            {
                 return Err(Rejection::Malformed("a body lacks its signatures".to_owned()));
             }
             if is_wanted(height) && self.add((height, peer), offset / PIECE_BYTES, piece) {
@@ -253,8 +258,13 @@ impl Bodies {
     }
 
     /// Says whether the piece with this `number` is new.
-    fn add(&mut self, key @ (height, peer): (Height, Peer), number: usize, piece: Piece) -> bool {
-        let is_pruned = Body::is_pruned_encoding(&piece.bytes);
+    fn add(
+        &mut self,
+        key @ (height, peer): (Height, Peer),
+        number: usize,
+        piece: PackedPiece,
+    ) -> bool {
+        let is_pruned = Body::is_pruned_encoding(&piece.start.bytes);
         if self.whole.contains_key(&height) {
             return false;
         } else if number == 0 && self.begun.get(&key).is_none_or(|it| it.is_pruned() != is_pruned) {
@@ -265,9 +275,12 @@ impl Bodies {
         };
         body.add(number, piece);
         if body.count() == Some(body.next()) {
-            let (bytes, stage) = (body.bytes(), self.begun.remove(&key).map(Stage::Fetched));
+            let (bytes, held_bytes) = (body.bytes(), body.held_bytes());
+            let stage = self.begun.remove(&key).map(Stage::Fetched);
+            tracing::trace!(height = height.0, ?peer, bytes, held_bytes, "has a body");
             self.usual_bytes = (3 * self.usual_bytes + bytes).div_ceil(4);
-            self.whole.extend(stage.map(|stage| (height, Whole { peer, bytes, stage })));
+            self.whole
+                .extend(stage.map(|stage| (height, Whole { peer, bytes, held_bytes, stage })));
             self.begun.retain(|(begun, _), _| *begun != height);
         } else {
             // Of those who began this body, only the two furthest on are worth the memory.
@@ -295,6 +308,7 @@ impl Bodies {
                 return None;
             }
         };
+        tracing::trace!(height = height.0, "takes a body");
         if self.certificates && offered.certificate.is_none() {
             self.lacking.note(height);
         }
@@ -320,6 +334,7 @@ mod tests {
     use keyturn_crypto::Hash;
 
     use super::*;
+    use crate::sync::Piece;
 
     /// Who is asked for which height, among six peers. `begun` has heights, their senders and lengths in MiB.
     fn asked_after(begun: &[(u64, u64, usize)]) -> Vec<(Peer, u64)> {
@@ -333,7 +348,7 @@ mod tests {
             for number in 0..length / 2 {
                 let piece =
                     Piece { bytes: vec![0; PIECE_BYTES], is_last: false, certificate: None };
-                bodies.add((Height(height), Peer::Guest(peer)), number, piece);
+                bodies.add((Height(height), Peer::Guest(peer)), number, piece.into());
             }
         }
         bodies.plan(&mut peers, (1..=20).map(Height), Copies::Signed, usize::MAX);

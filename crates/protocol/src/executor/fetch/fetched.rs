@@ -6,14 +6,14 @@ use keyturn_chain::{Body, Certificate, Height, Rejection, decode};
 use keyturn_ledger::Hashed;
 
 use crate::Peer;
-use crate::sync::Piece;
+use crate::sync::PackedPiece;
 
 /// What one peer has sent of a body.
 #[derive(Debug)]
 pub(super) struct Fetched {
     pub peer: Peer,
     /// By number. The first is there, and all but the last have one length.
-    pieces: BTreeMap<usize, Vec<u8>>,
+    pieces: BTreeMap<usize, PackedPiece>,
     count: Option<usize>,
     certificate: Option<Certificate>,
 }
@@ -32,8 +32,13 @@ impl Fetched {
         Self { peer, pieces: BTreeMap::new(), count: None, certificate: None }
     }
 
+    /// The length of its encoding so far.
     pub fn bytes(&self) -> usize {
-        self.pieces.values().map(Vec::len).sum()
+        self.pieces.values().map(PackedPiece::unpacked_bytes).sum()
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.pieces.values().map(PackedPiece::held_bytes).sum()
     }
 
     /// How many pieces it has in all, once the last has come.
@@ -51,24 +56,29 @@ impl Fetched {
     }
 
     pub fn is_pruned(&self) -> bool {
-        Body::is_pruned_encoding(&self.pieces[&0])
+        Body::is_pruned_encoding(&self.pieces[&0].start.bytes)
     }
 
-    pub fn add(&mut self, number: usize, piece: Piece) {
-        self.pieces.insert(number, piece.bytes);
-        if piece.is_last {
-            self.pieces.retain(|held, _| *held <= number);
-            (self.count, self.certificate) = (Some(number + 1), piece.certificate);
+    pub fn add(&mut self, number: usize, mut piece: PackedPiece) {
+        if piece.start.is_last {
+            self.pieces.retain(|held, _| *held < number);
+            (self.count, self.certificate) = (Some(number + 1), piece.start.certificate.take());
         }
+        self.pieces.insert(number, piece);
+    }
+
+    fn decode(&self) -> Result<Body, Rejection> {
+        if let Some(whole) = self.pieces[&0].plain().filter(|_| self.pieces.len() == 1) {
+            return decode(whole);
+        }
+        let mut bytes = Vec::with_capacity(self.bytes());
+        self.pieces.values().try_for_each(|piece| piece.unpack_onto(&mut bytes))?;
+        decode(&bytes)
     }
 
     pub fn hash(self) -> Offered {
-        let (bytes, Self { peer, pieces, certificate, .. }) = (self.bytes(), self);
-        let body: Result<Body, _> = match &Vec::from_iter(pieces.into_values())[..] {
-            [only] => decode(only),
-            pieces => decode(&pieces.concat()),
-        };
-        Offered { peer, bytes, body: body.map(|body| Hashed::new(body.into())), certificate }
+        let (bytes, body) = (self.bytes(), self.decode().map(|body| Hashed::new(body.into())));
+        Offered { peer: self.peer, bytes, body, certificate: self.certificate }
     }
 }
 

@@ -25,6 +25,9 @@ const PEER_WINDOW: usize = 4;
 /// The most pending requests to all peers. The limit falls toward the minimum while answers are late.
 const MAX_WINDOW: usize = 32;
 const MIN_WINDOW: usize = 2;
+/// A far peer counts as slower by so many round trips, which a connection needs to reach its speed.
+/// So it is asked only when near ones have no room, and lines between regions are spared.
+const RAMP_TRIPS: u32 = 12;
 /// The delay that a kind of request is taken to have until one is answered.
 const FIRST_DELAY: Duration = Duration::from_millis(100);
 const MAX_PATIENCE: Duration = Duration::from_secs(5);
@@ -52,11 +55,19 @@ pub(super) enum Worth {
     Empty,
 }
 
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Link {
+    pub dialect: Dialect,
+    pub round_trip: Duration,
+}
+
 /// What is known of one peer. None of it is proved.
 #[derive(Debug, Default)]
 pub(super) struct Source {
     pub claim: Height,
-    pub dialect: Dialect,
+    link: Link,
+    /// How long its turns at bulk requests have lately taken.
+    turn: Option<Duration>,
     holdings: Option<(Holdings, Duration)>,
     /// Its last answer to [`Ask::Stock`], which earlier releases never give.
     pub stock: Option<Stock>,
@@ -103,7 +114,7 @@ pub(super) struct Peers {
     sent: u64,
     sources: BTreeMap<Peer, Source>,
     /// Of every linked peer, which becomes a source only with its first claim.
-    dialects: BTreeMap<Peer, Dialect>,
+    links: BTreeMap<Peer, Link>,
     banned: BTreeMap<Peer, Duration>,
     flights: BTreeMap<u64, Flight>,
     delays: HashMap<Discriminant<Ask>, Delay>,
@@ -128,7 +139,7 @@ impl Source {
     /// Whether it may hold what `ask` is for, given that `height` is needed for that.
     pub fn suits(&self, ask: &Ask, height: Height) -> bool {
         match (ask, &self.stock) {
-            _ if ask.dialect() > self.dialect => return false,
+            _ if ask.dialect() > self.link.dialect => return false,
             (Ask::AnyBodies { first, .. }, stock) => {
                 return stock.as_ref().is_some_and(|it| it.bodies.contains(&first.0));
             }
@@ -169,21 +180,21 @@ impl Peers {
         // A new link may lead to the true validator, after a forger of its old keys has lied under its name.
         let source = self.sources.entry(peer).or_insert_with(|| {
             let doubted_until = self.banned.remove(&peer).unwrap_or_default();
-            let dialect = self.dialects.get(&peer).copied().unwrap_or_default();
-            Source { doubted_until, dialect, ..Source::default() }
+            let link = self.links.get(&peer).copied().unwrap_or_default();
+            Source { doubted_until, link, ..Source::default() }
         });
         // A peer that is catching up holds more headers than it has executed.
         let headers = source.holdings.as_ref().map(|(holdings, _)| holdings.extent.headers);
         source.claim = height.max(headers.unwrap_or_default());
     }
 
-    pub fn note_dialect(&mut self, peer: Peer, dialect: Dialect) {
-        self.dialects.insert(peer, dialect);
-        self.sources.entry(peer).and_modify(|source| source.dialect = dialect);
+    pub fn note_link(&mut self, peer: Peer, link: Link) {
+        self.links.insert(peer, link);
+        self.sources.entry(peer).and_modify(|source| source.link = link);
     }
 
     pub fn remove(&mut self, peer: Peer) {
-        self.dialects.remove(&peer);
+        self.links.remove(&peer);
         self.sources.remove(&peer);
         self.flights.retain(|_, flight| flight.peer != peer);
     }
@@ -302,7 +313,10 @@ impl Peers {
             Peer::Guest(link) => (true, link),
         };
         let shuffled = (number ^ self.salt).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let rank = (free_at, is_guest, pending, source.asked_at, shuffled, peer);
+        let turn = source.turn.or(self.delay(ask).usual).unwrap_or(FIRST_DELAY);
+        let takes =
+            is_bulk.then(|| turn * (pending as u32 + 1) + RAMP_TRIPS * source.link.round_trip);
+        let rank = (free_at, is_guest, takes, pending, source.asked_at, shuffled, peer);
         (pending < PEER_WINDOW || !is_bulk).then_some(rank)
     }
 
@@ -341,6 +355,7 @@ impl Peers {
             Ask::Promise { .. } => {}
             _ => source.asked_at = Some(self.now),
         }
+        let dialect = source.link.dialect;
         let id = (self.salt << 24).wrapping_add(self.sent);
         self.sent += 1;
         let flight = Flight {
@@ -355,7 +370,7 @@ impl Peers {
             due_at,
         };
         self.flights.insert(id, flight);
-        self.outbox.push((peer, Request { id, ask }));
+        self.outbox.push((peer, Request { id, ask: ask.packed_for(dialect) }));
     }
 
     fn patience(&self, ask: &Ask) -> Duration {
@@ -398,6 +413,9 @@ impl Peers {
             Worth::Stale => {}
             Worth::Useful => {
                 (source.doubted_until, source.pause) = (Duration::ZERO, Duration::ZERO);
+                if flight.ask.is_bulk() {
+                    source.turn = Some(source.turn.map_or(took, |turn| (turn + took) / 2));
+                }
                 if waited > MAX_PATIENCE && source.arriving_until > self.now {
                     self.narrow_window();
                 } else {
@@ -449,6 +467,7 @@ impl Peers {
                 if flight.ask == Ask::Holdings && source.arriving_until > now {
                     continue;
                 }
+                tracing::trace!(peer = ?flight.peer, ask = ?flight.ask, "a request is overdue");
                 source.doubted_until = now + DOUBT;
                 self.narrow_window();
                 if arriving_until > now {
@@ -458,7 +477,9 @@ impl Peers {
         }
         self.flights = flights;
         for source in self.sources.values_mut() {
-            source.holdings.take_if(|(_, heard_at)| *heard_at + MEMORY <= now);
+            if source.holdings.take_if(|(_, heard_at)| *heard_at + MEMORY <= now).is_some() {
+                source.turn = None;
+            }
         }
         if let Some(until) = self.banned.values().min() {
             self.wake_by(*until);
@@ -489,7 +510,7 @@ fn is_aside(ask: &Ask) -> bool {
     matches!(ask, Ask::Stock | Ask::Promise { .. })
 }
 
-type Rank = (Duration, bool, usize, Option<Duration>, u64, Peer);
+type Rank = (Duration, bool, Option<Duration>, usize, Option<Duration>, u64, Peer);
 
 #[cfg(test)]
 mod tests {

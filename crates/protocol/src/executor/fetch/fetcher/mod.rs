@@ -16,13 +16,13 @@ use super::fetched::HashedSlice;
 use super::headers::Headers;
 use super::log::LogFetch;
 use super::past::Past;
-use super::peers::Peers;
+use super::peers::{Link, Peers};
 use super::snapshot::Snapshot;
 use super::trail::Trail;
 use super::{mend, stocks};
 use crate::executor::{AppliedState, Chain, Now, Output, RequiredBlock, Settings, Slice, Stop};
 use crate::sync::Copies;
-use crate::{Peer, Purpose};
+use crate::{Dialect, Peer, Purpose};
 
 /// Up to this many bodies come with their headers. More are better fetched from several peers.
 const BODIES_WITH_HEADERS: u8 = 4;
@@ -92,8 +92,8 @@ impl Fetcher {
         self.peers.claim(peer, height);
     }
 
-    pub fn peer_speaks(&mut self, peer: Peer, dialect: crate::Dialect) {
-        self.peers.note_dialect(peer, dialect);
+    pub fn peer_link(&mut self, peer: Peer, dialect: Dialect, round_trip: Duration) {
+        self.peers.note_link(peer, Link { dialect, round_trip });
     }
 
     pub fn peer_gone(&mut self, peer: Peer) {

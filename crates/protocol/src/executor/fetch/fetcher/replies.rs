@@ -9,7 +9,7 @@ use crate::executor::fetch::headers::Headers;
 use crate::executor::fetch::peers::{Flight, Worth};
 use crate::executor::fetch::{fork, keepers, mend};
 use crate::executor::{AppliedState, Chain, Failure, Stop};
-use crate::sync::{Ask, Copies, Piece, Reply, Response};
+use crate::sync::{Ask, Copies, PackedPiece, Reply, Response};
 
 impl Fetcher {
     pub fn on_response(
@@ -106,6 +106,17 @@ impl Fetcher {
                 (first, count, offset, flight.ask.copies()),
                 pieces,
             ),
+            (
+                Ask::Bodies { first, count, offset, .. }
+                | Ask::AnyBodies { first, count, offset, .. }
+                | Ask::LeanBodies { first, count, offset, .. },
+                Reply::PackedBodies(pieces),
+            ) => self.on_pieces(
+                (chain, applied_state),
+                peer,
+                (first, count, offset, flight.ask.copies()),
+                pieces,
+            ),
             (Ask::Stock, Reply::Stock { held, kept_for_good }) => {
                 keepers::ask(chain, &mut self.peers, peer, &kept_for_good);
                 self.peers.note_stock(peer, held);
@@ -142,7 +153,7 @@ impl Fetcher {
         (chain, applied_state): (&mut Chain, &AppliedState),
         peer: Peer,
         (first, count, offset, copies): (Height, u8, u32, Copies),
-        pieces: Vec<Piece>,
+        pieces: Vec<impl Into<PackedPiece>>,
     ) -> Result<Worth, Failure> {
         if first < chain.storage.headers_from() {
             return Ok(Worth::Stale);
@@ -156,6 +167,7 @@ impl Fetcher {
             Copies::Any => self.backfill.takes_unsigned(height),
         };
         let (asked, offset) = ((first..first + count.into(), copies), offset as usize);
+        let pieces = pieces.into_iter().map(Into::into).collect();
         Ok(self.bodies.on_pieces(chain.schedule(), peer, asked, offset, pieces, is_wanted)?)
     }
 }
