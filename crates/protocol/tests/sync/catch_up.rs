@@ -34,7 +34,7 @@ fn a_follower_takes_one_round_trip_a_block_across_an_activation() {
 
 #[test]
 fn a_validator_that_was_down_for_80_blocks_is_back_in_three_round_trips() {
-    let mut network = Network::of(keyturn_crypto::ProtocolVersion::FIRST, 0);
+    let mut network = Network::new();
     network.grow_to(3);
     let own = Settings { snapshot_work: 200_000, ..settings() };
     let mut node = Node::start(&network.genesis, network.node.disk.backup(), own);
@@ -43,7 +43,10 @@ fn a_validator_that_was_down_for_80_blocks_is_back_in_three_round_trips() {
 
     assert!(node.catch_up_with(&network.node.disk) <= 3 * ROUND_TRIP);
     assert_eq!(node.committed_heights(), (4..=83).collect::<Vec<_>>());
-    let bodies = node.asked.iter().filter(|(_, ask)| matches!(ask, Ask::Bodies { .. }));
+    let bodies = node
+        .asked
+        .iter()
+        .filter(|(_, ask)| matches!(ask, Ask::Bodies { .. } | Ask::LeanBodies { .. }));
     assert!(bodies.map(|(peer, _)| peer).collect::<BTreeSet<_>>().len() >= 8);
     let has_own = |height: &u64| node.disk.certificate(Height(*height)).unwrap().is_some();
     let certified: Vec<_> = (4..=83).filter(has_own).collect();
@@ -283,7 +286,7 @@ fn old_bodies_come_down_to_the_last_that_any_peer_has_kept() {
 fn the_pieces_of_long_bodies_are_asked_for_ahead() {
     let mut network = Network::new();
     let before = network.node.disk.backup();
-    (0..2).for_each(|_| _ = network.commit(Vec::new(), 50_000));
+    (0..2).for_each(|_| network.commit_with_memos(20_000));
     let source = &network.node.disk;
     let pieces = source.body_bytes(Height(2)).unwrap().unwrap().len().div_ceil(2 << 20);
     assert_eq!(pieces, 4);

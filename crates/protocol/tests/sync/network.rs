@@ -4,8 +4,8 @@ use std::sync::{Arc, LazyLock};
 
 use keyturn_chain::control::{Author, Change, Control, Proposal, Request, UnsignedNotice};
 use keyturn_chain::{
-    AccountId, Action, Amount, Ballot, Certificate, Founder, Genesis, Height, Order, Reference,
-    Rekeying, Round, Statement, Transfer, ValidatorId, Verified, Vote, Weight,
+    AccountId, Action, Amount, Ballot, Certificate, Founder, Genesis, Height, Memo, Order,
+    Reference, Rekeying, Round, Statement, Transfer, ValidatorId, Verified, Vote, Weight,
 };
 use keyturn_crypto::{Hash, Keyring, ProtocolVersion, Scheme, SecretKey, Signer, Suite};
 use keyturn_governance::Reporter;
@@ -91,16 +91,19 @@ impl Network {
     }
 
     pub fn transfer(&mut self) -> Transfer {
+        self.unsigned_order().sign(&self.genesis.hash(), &account(self.references as u32))
+    }
+
+    fn unsigned_order(&mut self) -> Order {
         self.references += 1;
         let sender = self.references as u32;
         let receiver = AccountId::of(&account(sender + 1).keys());
-        let order = Order::new(
+        Order::new(
             AccountId::of(&account(sender).keys()),
             Reference(self.references.to_le_bytes()),
             self.height() + 5,
             Action::Pay { receiver, amount: Amount(1) },
-        );
-        order.sign(&self.genesis.hash(), &account(sender))
+        )
     }
 
     /// Gives the sender of `transfer` the keys of `signer`.
@@ -180,6 +183,19 @@ impl Network {
         let task = self.decide(batch);
         self.node.perform(task.clone());
         task
+    }
+
+    /// Commits payments with the longest memos, since the log's limit keeps a block of plain ones under 4 MiB.
+    pub fn commit_with_memos(&mut self, count: usize) {
+        let transfers = Vec::from_iter((0..count).map(|_| {
+            let mut order = self.unsigned_order();
+            order.details.memo = Memo::new(&[self.references as u8; 140]).unwrap();
+            order.sign(&self.genesis.hash(), &account(self.references as u32))
+        }));
+        let bundle = Bundle { controls: Vec::new(), transfers };
+        let task = self.decide(Batch::new(ValidatorId(0), self.height().next(), bundle).into());
+        self.node.perform(task);
+        assert_eq!(self.node.committed.last().unwrap().body.transfers.len(), count);
     }
 
     pub fn grow_to(&mut self, height: u64) {

@@ -24,8 +24,8 @@ static HEAVY: LazyLock<(Genesis, MemoryChain, MemoryChain)> = LazyLock::new(|| {
     let mut network = Network::new();
     let before = network.node.disk.backup();
     network.node = Node::start(&network.genesis, before.backup(), Settings::default());
-    for transfers in [500, 26_000, 0, 500, 13_000, 500, 2, 40_000, 500, 500, 13_000, 500] {
-        network.commit(Vec::new(), transfers);
+    for transfers in [300, 14_000, 1, 300, 7000, 300, 2, 20_000, 300, 300, 7000, 300] {
+        network.commit_with_memos(transfers);
     }
     (network.genesis, before, network.node.disk)
 });
@@ -188,7 +188,7 @@ fn bytes_from(ways: &[(Dialect, u64, u64)]) -> Vec<usize> {
         sent
     };
     let sent = Vec::from_iter(ways.iter().map(link));
-    node.catch_up_with(source);
+    assert!(node.catch_up_with(source) < Duration::from_secs(2));
     sent.iter().map(|it| it.get()).collect()
 }
 
@@ -197,8 +197,7 @@ fn only_a_peer_of_the_new_dialect_packs_bodies() {
     let plain: usize =
         (1..=TIP.0).map(|it| HEAVY.2.body_bytes(Height(it)).unwrap().unwrap().len()).sum();
     assert!(bytes_from(&[(Dialect::Four, 80, 0)])[0] >= plain);
-    // Each of these payments has a signature of its own, which is two fifths of it.
-    assert!(bytes_from(&[(Dialect::Five, 80, 0)])[0] < plain * 3 / 5);
+    assert!(bytes_from(&[(Dialect::Five, 80, 0)])[0] < plain / 2);
 }
 
 #[test]
@@ -206,8 +205,8 @@ fn far_peers_are_asked_only_if_near_ones_have_no_room() {
     let (far, near) = ((Dialect::Five, 80, 20), (Dialect::Five, 2, 20));
     let sent = bytes_from(&[far, far, far, far, near, near, near]);
     assert!(sent[..4] == [0; 4] && !sent[4..].contains(&0), "{sent:?}");
-    let sent = bytes_from(&[far, far, (Dialect::Five, 2, 2000)]);
-    assert!(sent[0] + sent[1] > 2 * sent[2], "{sent:?}");
+    // This near one alone would take over ten seconds.
+    assert!(!bytes_from(&[far, far, (Dialect::Five, 2, 2000)]).contains(&0));
 }
 
 #[test]
@@ -227,7 +226,12 @@ fn bodies_that_never_end_take_a_bounded_amount_of_memory() {
     };
     (0..12).for_each(|_| node.link_with(source, TIP, endless(sent_mib.clone())));
     let first_body = |node: &Node| {
-        let is_of_it = |ask: &&Ask| matches!(ask, Ask::Bodies { first: Height(1), .. });
+        let is_of_it = |ask: &&Ask| {
+            matches!(
+                ask,
+                Ask::Bodies { first: Height(1), .. } | Ask::LeanBodies { first: Height(1), .. }
+            )
+        };
         node.asked.iter().map(|(_, ask)| ask).filter(is_of_it).count()
     };
     // That is as long as a body can be, and its sender is then found out.

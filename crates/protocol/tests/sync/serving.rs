@@ -47,10 +47,9 @@ fn a_node_that_pruned_certificates_still_serves_every_epoch() {
 
 #[test]
 fn a_long_body_is_not_read_whole_for_each_of_its_pieces() {
-    // The log's limit would keep a block of a later version shorter.
-    let mut network = Network::of(keyturn_crypto::ProtocolVersion::FIRST, 0);
+    let mut network = Network::new();
     let before = network.node.disk.backup();
-    network.commit(Vec::new(), 26_000);
+    network.commit_with_memos(14_000);
     let source = network.node.disk.backup();
     let bytes = source.body_bytes(Height(1)).unwrap().unwrap().len();
     assert!(bytes > 4 << 20, "{bytes}");

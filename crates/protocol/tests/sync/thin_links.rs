@@ -112,10 +112,9 @@ fn bodies_that_each_take_many_seconds_arrive_about_once() {
 
 #[test]
 fn a_body_of_several_pieces_arrives_over_a_thin_link() {
-    // The log's limit would keep a block of a later version shorter.
-    let mut network = Network::of(keyturn_crypto::ProtocolVersion::FIRST, 0);
+    let mut network = Network::new();
     let before = network.node.disk.backup();
-    network.commit(Vec::new(), 26_000);
+    network.commit_with_memos(14_000);
     network.grow_to(8);
     let (genesis, source) = (&network.genesis, &network.node.disk);
     let bytes = source.body_bytes(Height(1)).unwrap().unwrap().len();
