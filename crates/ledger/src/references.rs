@@ -13,7 +13,7 @@ use crate::index::Index;
 pub const MAX_RUN: usize = 32_768;
 
 /// Stands for the references of consecutive transfers of one block.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct RunDigest {
     pub first: Place,
     pub count: u32,
@@ -27,6 +27,14 @@ pub struct Run {
 }
 
 impl Run {
+    /// The runs of `lists`, if they are those that `digests` stand for.
+    pub fn checked(digests: &[RunDigest], lists: &[Vec<LogKey>]) -> Option<Vec<Self>> {
+        let runs = digests.iter().zip(lists).map(|(digest, held)| Self::new(digest.first, held));
+        let runs = Vec::from_iter(runs);
+        (lists.len() == digests.len() && runs.iter().map(|run| &run.digest).eq(digests))
+            .then_some(runs)
+    }
+
     pub fn new(first: Place, held: &[LogKey]) -> Self {
         let hash = Hash::of_long(Domain::new("keyturn/1/run"), held);
         Self { digest: RunDigest { first, count: held.len() as u32, hash }, held: held.into() }
@@ -86,10 +94,13 @@ impl References {
         // Near the wrap, so that every test crosses it.
         const FIRST_SERIAL: u32 = u32::MAX - 8;
         let span = Span::new(released, runs.iter().map(|run| &run.digest));
-        let held = runs.iter().flat_map(|run| &*run.held).zip(serials(FIRST_SERIAL));
-        let count = runs.iter().map(|run| run.digest.count).sum();
-        let index =
-            Index::new(vec![held], count, |_, _| false).expect("no two are taken for the same");
+        let mut count = 0;
+        let held = Vec::from_iter(runs.iter().map(|run| {
+            let first = FIRST_SERIAL.wrapping_add(count);
+            count += run.digest.count;
+            run.held.iter().zip(serials(first))
+        }));
+        let index = Index::new(held, count, |_, _| false).expect("no two are taken for the same");
         let mut references = Self { runs: VecDeque::new(), next_serial: FIRST_SERIAL, index, span };
         runs.into_iter().for_each(|run| references.push(run));
         references

@@ -38,6 +38,11 @@ pub struct Restore {
     keys_fit_memory: bool,
 }
 
+enum Decoded {
+    Accounts(Pages),
+    References(Vec<Run>),
+}
+
 impl Restore {
     /// Starts on the state that the committed `header` names, or with none on that of genesis.
     pub fn new(
@@ -107,30 +112,47 @@ impl Restore {
         self.add_from(index, part, true)
     }
 
-    /// [`Self::add_stored`] of the next few chunks. With deferred checks, all cores decode them.
+    /// [`Self::add_stored`] of the next few chunks. All cores take those of references, and with deferred
+    /// checks those of accounts.
     pub fn add_some_stored<E: From<SnapshotError>>(
         &mut self,
         read: impl Fn(u32) -> Result<Vec<u8>, E>,
     ) -> Result<(), E> {
-        let slice = self.missing().take(CHUNKS_A_SLICE.max(self.accounts.len() / MOST_SLICES));
-        let (unchecked, others): (Vec<_>, Vec<_>) =
-            slice.partition(|&at| !self.checks_accounts && (at as usize) < self.accounts.len());
-        let (source, mut failure) = (self.key_source(), None);
-        let parts = unchecked
-            .iter()
-            .map(|&at| read(at).map_err(|it| _ = failure.get_or_insert(it)).unwrap_or_default());
-        let decoded = parallel::map_as_they_come(self.manifest.accounts as usize, parts, |part| {
-            let mut records = Pages::decode(ListReader::new(&part, source)?)?;
-            records.store_keys(source.map(|(store, _)| store));
-            Ok::<_, SnapshotError>(records)
+        let (accounts, references) = (self.accounts.len(), self.references.len());
+        let slice = self.missing().take(CHUNKS_A_SLICE.max((accounts + references) / MOST_SLICES));
+        let shared = if self.checks_accounts { accounts } else { 0 }..accounts + references;
+        let (shared, others): (Vec<_>, Vec<_>) =
+            slice.partition(|&at| shared.contains(&(at as usize)));
+        let mut failure = None;
+        let parts = shared.iter().map(|&at| {
+            (at, read(at).map_err(|it| _ = failure.get_or_insert(it)).unwrap_or_default())
         });
+        let held: usize = self.manifest.runs.iter().map(|run| run.count as usize).sum();
+        let items = self.manifest.accounts as usize + held;
+        let decoded = parallel::map_as_they_come(items, parts, |(at, part)| self.decode(at, &part));
         failure.map_or(Ok(()), Err)?;
-        for (at, records) in unchecked.into_iter().zip(decoded) {
-            let (subtree, kept) = &mut self.accounts[at as usize];
-            let records = Some(records?).filter(|it| it.len() as usize == subtree.accounts.len());
-            *kept = Some(records.ok_or(SnapshotError::Chunk(at))?);
+        for (at, decoded) in shared.into_iter().zip(decoded) {
+            match decoded? {
+                Decoded::Accounts(records) => self.accounts[at as usize].1 = Some(records),
+                Decoded::References(runs) => self.references[at as usize - accounts].1 = Some(runs),
+            }
         }
         others.into_iter().try_for_each(|at| Ok(self.add_stored(at, &read(at)?)?))
+    }
+
+    /// A stored chunk of references, or one of accounts, which it does not hash.
+    fn decode(&self, index: u32, part: &[u8]) -> Result<Decoded, SnapshotError> {
+        let decoded = if let Some((subtree, _)) = self.accounts.get(index as usize) {
+            let source = self.key_source();
+            let mut records = Pages::decode(ListReader::new(part, source)?)?;
+            records.store_keys(source.map(|(store, _)| store));
+            (records.len() as usize == subtree.accounts.len()).then_some(Decoded::Accounts(records))
+        } else {
+            let (range, _) = &self.references[index as usize - self.accounts.len()];
+            let lists: Vec<_> = decode(part)?;
+            Run::checked(&self.manifest.runs[range.clone()], &lists).map(Decoded::References)
+        };
+        decoded.ok_or(SnapshotError::Chunk(index))
     }
 
     /// What a node stores for the `chunk` that it has just [added](Self::add).
@@ -261,13 +283,8 @@ impl Restore {
 
     pub(super) fn add_references(&mut self, at: usize, lists: Vec<Vec<LogKey>>) -> bool {
         let (range, kept @ None) = &mut self.references[at] else { return true };
-        let digests = &self.manifest.runs[range.clone()];
-        let runs = digests.iter().zip(&lists).map(|(digest, held)| Run::new(digest.first, held));
-        let runs: Vec<_> = runs.collect();
-        let is_right =
-            lists.len() == digests.len() && runs.iter().map(|run| &run.digest).eq(digests);
-        *kept = is_right.then_some(runs);
-        is_right
+        *kept = Run::checked(&self.manifest.runs[range.clone()], &lists);
+        kept.is_some()
     }
 
     fn add_holds(&mut self, at: usize, chunk: &[u8]) -> bool {
