@@ -50,10 +50,13 @@ pub use keyturn_chain::Place;
 pub use log::Log;
 pub use lookup::{Answer, Lagging, MemoryIndex, Query};
 pub use pre_verify::{PreVerified, Verdicts, Verifying};
+pub use references::RunDigest;
 pub use refusal::Refusal;
 pub use registers::SharedRegister;
 pub use replay::{Audited, Hashed, Mismatch, Unaudited};
 pub use rules::Capacity;
-pub use snapshot::{Frozen, Manifest, Rebuild, Restore, SnapshotError, StateSize, named_files};
+pub use snapshot::{
+    Frozen, HeldRuns, Manifest, Rebuild, Restore, SnapshotError, StateSize, named_files,
+};
 pub use state::State;
 pub use verify::verify_in;

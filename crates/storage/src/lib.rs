@@ -30,7 +30,9 @@ use keyturn_chain::{
     StoredHeader, TransferId, TrustAnchor,
 };
 use keyturn_crypto::Hash;
-pub use keyturn_ledger::{KeyDisk, KeySizes, KeyStore, NamedFiles, named_files};
+pub use keyturn_ledger::{
+    HeldRuns, KeyDisk, KeySizes, KeyStore, Manifest, NamedFiles, RunDigest, named_files,
+};
 pub use lean::{WitnessNote, lean_body, unchecked_lean_body};
 pub use memory::{MemoryChain, MemoryKeys, MemoryLog, Pool, Traffic};
 pub use mend::{Mended, Mending};
@@ -340,6 +342,11 @@ pub trait ChainWriter: ChainReader {
 
 /// A snapshot that is being written, on any thread. Dropped unfinished, it leaves nothing.
 pub trait SnapshotDraft: Send {
+    /// The runs of recent references that its parts may leave empty.
+    fn held_runs(&self) -> HeldRuns {
+        HeldRuns::new()
+    }
+
     /// Adds the next part, from index 0.
     fn append(&mut self, part: &[u8]) -> io::Result<()>;
 
@@ -349,12 +356,12 @@ pub trait SnapshotDraft: Send {
 
 /// How many parts a full snapshot has, by the first of them.
 pub fn snapshot_parts(first: &[u8]) -> Option<u32> {
-    keyturn_chain::decode(first).ok().map(|it: keyturn_ledger::Manifest| it.chunks() + 1)
+    keyturn_chain::decode(first).ok().map(|it: Manifest| it.chunks() + 1)
 }
 
 /// How many entries of the log of references a snapshot names, by its `first` part.
 pub fn log_size_of(first: &[u8]) -> Option<u64> {
-    Some(keyturn_chain::decode::<keyturn_ledger::Manifest>(first).ok()?.log()?.frontier.size())
+    Some(keyturn_chain::decode::<Manifest>(first).ok()?.log()?.frontier.size())
 }
 
 /// The error for stored data that contradicts itself.

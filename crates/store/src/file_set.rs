@@ -56,8 +56,12 @@ pub(crate) struct FileSet {
 
 impl FileSet {
     pub fn open(folder: Folder, frames: Frames) -> io::Result<Self> {
-        folder.prepare()?;
-        Ok(Self { folder, frames, slots: Mutex::default(), unsynced: Mutex::default() })
+        folder.prepare().map(|()| Self::unprepared(folder, frames))
+    }
+
+    /// For a folder that is [prepared](Folder::prepare) only before its first write.
+    pub fn unprepared(folder: Folder, frames: Frames) -> Self {
+        Self { folder, frames, slots: Mutex::default(), unsynced: Mutex::default() }
     }
 
     fn slot(&self, number: u64) -> Arc<Slot> {

@@ -104,6 +104,8 @@ pub(crate) const SNAPSHOTS: (&str, Kind) = ("snapshots", *b"snap");
 pub(crate) const INCREMENTS: (&str, Kind) = ("increments", *b"incr");
 /// The same for the snapshot that peers are giving. It becomes a snapshot by a new name.
 pub(crate) const DOWNLOAD: (&str, Kind) = ("download", SNAPSHOTS.1);
+/// One file for a span of heights, with a frame for each run of recent references.
+pub(crate) const RECENT_REFERENCES: (&str, Kind) = ("recent-references", *b"rrun");
 /// Files with random numbers.
 pub(crate) const ACCOUNT_KEYS: (&str, Kind) = ("account-keys", *b"akey");
 /// One file.

@@ -1,5 +1,6 @@
 //! Taking a snapshot.
 
+use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
 
@@ -11,7 +12,7 @@ use super::{Manifest, encode_list, encode_sized};
 use crate::State;
 use crate::accounts::{AccountKeys, KeyStore, Pages, View, Written};
 use crate::holds::Slots;
-use crate::references::Run;
+use crate::references::{Run, RunDigest};
 use crate::registers::Registers;
 
 /// A state as it was at one height. It shares its memory with the live state, which copies each page
@@ -26,6 +27,9 @@ pub struct Frozen {
     pub(super) written: Written,
     pub(super) key_store: Option<Arc<KeyStore>>,
 }
+
+/// The runs of recent references that a store has, apart from any snapshot.
+pub type HeldRuns = HashSet<RunDigest>;
 
 /// About how long a state's full snapshot is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -111,21 +115,30 @@ impl Frozen {
 
     /// The chunks in order, each of about 1 MiB at most. Each is encoded when it is asked for.
     pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send {
-        let chunks = Self { key_store: None, ..self }.into_stored_chunks();
+        let chunks = Self { key_store: None, ..self }.into_stored_chunks(HeldRuns::new());
         chunks.map(|chunk| chunk.expect("nothing is written"))
     }
 
-    /// [`Self::into_parts`], as a node stores them.
-    pub fn into_stored_parts(self) -> impl Iterator<Item = io::Result<Vec<u8>>> + Send {
-        std::iter::once(Ok(encode(&self.manifest))).chain(self.into_stored_chunks())
+    /// [`Self::into_parts`], as a node stores them. The runs that its store has `held` are left empty.
+    pub fn into_stored_parts(
+        self,
+        held: HeldRuns,
+    ) -> impl Iterator<Item = io::Result<Vec<u8>>> + Send {
+        std::iter::once(Ok(encode(&self.manifest))).chain(self.into_stored_chunks(held))
     }
 
-    fn into_stored_chunks(self) -> impl Iterator<Item = io::Result<Vec<u8>>> + Send {
+    fn into_stored_chunks(
+        self,
+        held: HeldRuns,
+    ) -> impl Iterator<Item = io::Result<Vec<u8>>> + Send {
         let Self { manifest, records, runs, holds, registers, key_store, .. } = self;
         let lengths = manifest.account_chunks().map(|chunk| chunk.accounts.len() as u32);
         let accounts = records.split(lengths.collect::<Vec<_>>().into_iter());
         let references = manifest.run_chunks().into_iter().map(move |chunk| {
-            encode_sized(&runs[chunk].iter().map(|run| &*run.held).collect::<Vec<_>>())
+            let lists = runs[chunk]
+                .iter()
+                .map(|run| if held.contains(&run.digest) { &[][..] } else { &run.held });
+            encode_sized(&Vec::from_iter(lists))
         });
         let keys = manifest.key_chunks().into_iter().map(|chunk| encode(&chunk.keys()));
         let accounts = accounts

@@ -9,7 +9,7 @@ use keyturn_chain::{
     Amount, Format, Genesis, Header, Height, RegistersSummary, StateSummary, Tree, decode, merkle,
     write_marked,
 };
-use keyturn_crypto::Hash;
+use keyturn_crypto::{Hash, ProtocolVersion};
 use keyturn_governance::Governance;
 
 use super::SnapshotError;
@@ -149,6 +149,17 @@ impl Manifest {
             }
         }
         chunks
+    }
+
+    /// The runs of recent references that each part holds, where the manifest is part 0.
+    pub fn runs_by_part(&self) -> impl Iterator<Item = (u32, &[RunDigest])> {
+        let chunks = self.run_chunks().into_iter().map(|runs| &self.runs[runs]);
+        (self.subtrees.len() as u32 + 1..).zip(chunks)
+    }
+
+    /// That of the block after it.
+    pub fn version(&self) -> ProtocolVersion {
+        self.governance.committee().version
     }
 
     /// Checks it against the state that `header` commits to, or with none against that of genesis.

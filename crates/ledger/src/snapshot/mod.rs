@@ -8,7 +8,7 @@ mod restore;
 mod transplant;
 
 use borsh::BorshSerialize;
-pub use freeze::{Frozen, StateSize};
+pub use freeze::{Frozen, HeldRuns, StateSize};
 pub use increment::Rebuild;
 use keyturn_chain::Rejection;
 pub use manifest::Manifest;

@@ -192,7 +192,9 @@ impl Snapshots {
         let Some((height, due)) = self.due.take() else { return Ok(self.key_check.take()) };
         let (draft, parts): (_, Parts) = match due {
             Due::Full(frozen) => {
-                (chain.storage.draft_snapshot(height)?, Box::new(frozen.into_stored_parts()))
+                let draft = chain.storage.draft_snapshot(height)?;
+                let parts = frozen.into_stored_parts(draft.held_runs());
+                (draft, Box::new(parts))
             }
             Due::Increment(frozen, since_full) => {
                 let parts = iter::once(Ok(encode(&since_full)))

@@ -64,10 +64,10 @@ use crate::guides::Guides;
 use crate::index::Index;
 use crate::key_files::KeyFiles;
 use crate::key_needs::KeyNeeds;
-use crate::layout::{ACCOUNT_KEYS, DOWNLOAD, Folder, INCREMENTS, SNAPSHOTS};
+use crate::layout::{ACCOUNT_KEYS, DOWNLOAD, Folder, INCREMENTS, RECENT_REFERENCES, SNAPSHOTS};
 use crate::references::{References, TableSizes};
 use crate::room::{DiskRoom, RoomWatch};
-use crate::snapshots::{Download, Keys, Snapshots};
+use crate::snapshots::{Download, Keys, Recent, Snapshots};
 
 /// A handle on a node's stored chain. Clones share it: one writes, and any may read.
 #[derive(Debug, Clone)]
@@ -182,13 +182,15 @@ impl ChainStore {
             let keys = Keys { store: keys.clone(), files: key_files.clone() };
             Snapshots::open(Folder::new(data, network, kind), headers.tip(), Some(keys))
         };
+        let recent =
+            Recent::open(Folder::new(data, network, RECENT_REFERENCES), genesis.window_blocks);
         let mut store = Self(Arc::new(Parts {
             epochs,
             window_blocks: genesis.window_blocks,
             signatures: SignaturePruner::open(data, network, epochs, &bodies)?,
             bodies,
             witnesses: WitnessNotes::new(data),
-            snapshots: snapshots(SNAPSHOTS)?.into(),
+            snapshots: snapshots(SNAPSHOTS)?.sharing(recent).into(),
             increments: snapshots(INCREMENTS)?.into(),
             download: Download::open(Folder::new(data, network, DOWNLOAD))?.into(),
             key_files,

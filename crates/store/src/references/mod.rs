@@ -141,6 +141,10 @@ struct AfterLog {
 }
 
 impl SnapshotDraft for AfterLog {
+    fn held_runs(&self) -> keyturn_storage::HeldRuns {
+        self.draft.held_runs()
+    }
+
     fn append(&mut self, part: &[u8]) -> io::Result<()> {
         self.draft.append(part)
     }

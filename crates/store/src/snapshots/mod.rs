@@ -2,6 +2,7 @@
 //! accounts' keys ends with the list of their files.
 
 mod download;
+mod recent;
 mod returning;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,10 +15,14 @@ use std::time::{Duration, Instant};
 use fs_err::File;
 use keyturn_chain::{Genesis, Height};
 use keyturn_crypto::Hash;
-use keyturn_storage::{KeyDisk, KeyStore, NamedFiles, SnapshotDraft, named_files, snapshot_parts};
+use keyturn_storage::{
+    HeldRuns, KeyDisk, KeyStore, NamedFiles, SnapshotDraft, named_files, snapshot_parts,
+};
 use parking_lot::Mutex;
 
 pub(crate) use self::download::Download;
+pub(crate) use self::recent::Recent;
+use self::recent::Sharing;
 use crate::file_set::FileSet;
 use crate::frame::{damaged, is_damage};
 use crate::frame_file::{FrameFile, Frames, Place};
@@ -69,6 +74,8 @@ pub(crate) struct Snapshots {
     keys: Option<Keys>,
     /// The files of keys that each names, as far as that has been read.
     key_files: Mutex<BTreeMap<u64, BTreeSet<u32>>>,
+    /// `None` where every part holds its own references.
+    recent: Option<Arc<Recent>>,
     /// Every unfinished one holds a clone.
     drafts: Arc<()>,
 }
@@ -86,8 +93,14 @@ impl Snapshots {
             damaged,
             keys,
             key_files: Mutex::default(),
+            recent: None,
             drafts: Arc::default(),
         })
+    }
+
+    /// Has them keep long windows of references in `recent`.
+    pub fn sharing(self, recent: Recent) -> Self {
+        Self { recent: Some(recent.into()), ..self }
     }
 
     pub fn folder(&self) -> PathBuf {
@@ -148,12 +161,19 @@ impl Snapshots {
             None if self.is_cut(height)? => {
                 Err(damaged(&self.files.folder.path(height.0), "its end is damaged"))
             }
-            place => place.map(|place| finish(place.value()?)).transpose(),
+            place => place.map(|place| finish(self.with_references(place.value()?)?)).transpose(),
         });
         if read.as_ref().is_err_and(is_damage) {
             self.set_aside(height)?;
         }
         read
+    }
+
+    fn with_references(&self, part: Vec<u8>) -> io::Result<Vec<u8>> {
+        match &self.recent {
+            Some(recent) => recent.expand(part),
+            None => Ok(part),
+        }
     }
 
     /// One that was pruned meanwhile is not.
@@ -264,6 +284,7 @@ impl Snapshots {
             file,
             parts: 0,
             key_files: BTreeSet::new(),
+            sharing: self.recent.clone().map(Sharing::new),
             _draft: self.drafts.clone(),
             is_uncached,
         })
@@ -278,6 +299,7 @@ impl Snapshots {
         tracing::warn!(path = %path.display(), "setting an unusable snapshot aside");
         crate::frame::count_damage();
         self.damaged.lock().insert(height.0);
+        self.recent.iter().for_each(|recent| recent.doubt_all());
         self.files.set_aside(height.0, &durable::damaged_name(&path))
     }
 
@@ -311,6 +333,8 @@ impl Snapshots {
                 self.remove(height)?;
             }
         }
+        let oldest = self.oldest_kept().min(self.superseded_below());
+        self.recent.iter().for_each(|recent| recent.prune_for(oldest));
         Ok(())
     }
 }
@@ -324,12 +348,20 @@ pub(crate) struct SnapshotWriter {
     file: FrameFile,
     parts: u32,
     key_files: BTreeSet<u32>,
+    sharing: Option<Sharing>,
     _draft: Arc<()>,
     is_uncached: bool,
 }
 
 impl SnapshotDraft for SnapshotWriter {
+    fn held_runs(&self) -> HeldRuns {
+        self.snapshots.recent.as_ref().map(|recent| recent.held()).unwrap_or_default()
+    }
+
     fn append(&mut self, part: &[u8]) -> io::Result<()> {
+        let names =
+            self.sharing.as_mut().map(|it| it.take(self.parts, part)).transpose()?.flatten();
+        let part = names.as_deref().unwrap_or(part);
         let key_files = named_files(part);
         let key = frame_key(self.parts, &key_files);
         self.key_files.extend(key_files);
@@ -343,7 +375,11 @@ impl SnapshotDraft for SnapshotWriter {
     }
 
     fn finish(mut self: Box<Self>) -> io::Result<()> {
-        let Self { snapshots, height, path, file, key_files, .. } = &mut *self;
+        let Self { snapshots, height, path, file, key_files, sharing, .. } = &mut *self;
+        if !sharing.as_ref().map_or(Ok(true), Sharing::sync)? {
+            tracing::warn!(%height, "leaving out a snapshot, since some of its references are damaged");
+            return Ok(());
+        }
         snapshots.publish(*height, (file, path), key_files)
     }
 }

@@ -1,0 +1,24 @@
+# Recent references are written once
+
+**Problem.** The state holds 20 bytes for each payment of the last window. At 100,000 payments a second that is 1.2 GB, and a snapshot is due every 36 s. So each wrote 330 bytes for each new payment,
+beside a body of 134, and all but 6% of them were in the snapshot before. These figures are calculated: no benchmark here has run long enough at that rate to fill a window.
+
+| Option | Why not, or why |
+|---|---|
+| Make the references again from the window's bodies | A start would read and decode 8 GB |
+| Take increments | One is due only after more work than a wiped node should replay, so it would be a full snapshot |
+| Let snapshots name files, as they do for lattice keys | Those files have random numbers, and [a record](keeping-key-files.md) of who needs them. References need neither, since a run's height says who needs it |
+| **One file for 64 heights, with a frame for each run** | Taken. The store puts a part together as it reads it, so loads, peers and archives get the bytes that they always got |
+
+A snapshot now writes each payment's 20 bytes once, and encodes no run that the store has. A file goes once the oldest snapshot that is kept, or that may be taken back, is a window past it.
+
+**Only from protocol version 7.** Release 0.4.1 would set such a snapshot aside, and if all nodes went back with pruned bodies, none would have a state. A clean stop could write a whole one, but would take many seconds and not help after a crash.
+That release cannot open a chain of version 7 anyway. So a network on version 6 keeps the old cost.
+
+**Only for a window of over 64 MiB,** which takes 5,600 payments a second. Two snapshots that share a run are lost to the same damaged byte, and a small network may have no peer to ask.
+A snapshot that is set aside makes the next one compare every run with its frame, which mends it.
+
+**The load.** One thread used to decode and hash all chunks of references, and to sort them for the index. All cores do that now. Its gain has not been measured.
+
+**Left.** Snapshots are still spaced by the size with the references, so that all releases take them at the same heights. A start therefore redoes 18 s of its own bodies on average under such a load.
+A node that fetches a snapshot also fetches the runs that it has.
