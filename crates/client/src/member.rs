@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use keyturn_crypto::{MemberSecret, PemError};
-use keyturn_files::{FileError, files, passphrase_from_environment, read_private};
+use keyturn_files::{DirectoryLock, FileError, files, passphrase_from_environment, read_private};
 
 use crate::{Result, Wallet};
 
@@ -39,6 +39,20 @@ impl Wallet {
         let text = MemberSecret::generate().to_file(passphrase.as_ref().map(|it| it.as_str()));
         files::create_private(path, text.as_bytes()).map_err(FileError::at(path))?;
         self.member_secret()?.ok_or_else(|| FileError::at(path)("it is gone").into())
+    }
+
+    /// Adds a message key to the file, which stays under its passphrase or in the clear.
+    pub fn rotate_message_key(&self) -> Result<MemberSecret> {
+        let path = &self.member_secret_file();
+        // Of two runs at once, one would drop the key that the other goes on to publish.
+        let _lock = DirectoryLock::lock(self.directory()).map_err(FileError::at(path))?;
+        let secret =
+            self.member_secret()?.ok_or_else(|| FileError::at(path)("it is gone"))?.rotated();
+        let is_clear = MemberSecret::from_file(&read_private(path)?, None).is_ok();
+        let passphrase = passphrase_from_environment(path)?.filter(|_| !is_clear);
+        let text = secret.to_file(passphrase.as_ref().map(|it| it.as_str()));
+        let replace = || files::replace_private(&path.canonicalize()?, text.as_bytes());
+        Ok(replace().map(|()| secret).map_err(FileError::at(path))?)
     }
 
     /// Puts the file under the environment's passphrase, and says whether it was in the clear.

@@ -128,9 +128,18 @@ impl MemberSecret {
 
     /// The newest one.
     pub fn message_key(&self) -> MessageKey {
-        let (scheme, seed) = self.message_seeds.last().expect("it has one");
-        assert_eq!(*scheme, MessageScheme::X_WING, "no other scheme's key is made or read");
-        MessageKey { scheme: *scheme, bytes: XWing::derive_keypair(&**seed).1.to_bytes().to_vec() }
+        public_key(self.message_seeds.last().expect("it has one"))
+    }
+
+    /// Whether `key` is its newest message key or an earlier one.
+    pub fn has(&self, key: &MessageKey) -> bool {
+        self.message_seeds.iter().rev().any(|own| public_key(own) == *key)
+    }
+
+    /// It with a new message key, which nothing that it had before reveals.
+    pub fn rotated(mut self) -> Self {
+        self.message_seeds.push((MessageScheme::X_WING, Zeroizing::new(rand::random())));
+        self
     }
 
     /// The text of its file. A passphrase protects it as it does a private key.
@@ -152,6 +161,11 @@ impl MemberSecret {
         let message_seeds = seeds.into_iter().map(|(scheme, seed)| (scheme, seed.into())).collect();
         Ok(Self { secret: secret.into(), message_seeds })
     }
+}
+
+fn public_key((scheme, seed): &(MessageScheme, Seed)) -> MessageKey {
+    assert_eq!(*scheme, MessageScheme::X_WING, "no other scheme's key is made or read");
+    MessageKey { scheme: *scheme, bytes: XWing::derive_keypair(&**seed).1.to_bytes().to_vec() }
 }
 
 /// HMAC-SHA-256 of `domain` and `parts`, whose lengths that domain fixes.

@@ -244,12 +244,16 @@ impl Forecast {
 
 /// A freeze catches only classical and retired keys, which are proved. That one is in force is the nodes' word.
 pub async fn is_frozen(light: &Light, account: &Account) -> Result<bool> {
-    Ok(can_freeze(light, account) && light.is_said_to_be_frozen(account.posting.account).await?)
+    let id = account.posting.account;
+    Ok(account.standing.is_locked()
+        || (can_freeze(light, account) && light.is_said_to_be_frozen(id).await?))
 }
 
 /// As [`is_frozen`], for a command that needs the account to be frozen.
 pub async fn may_be_frozen(light: &Light, account: &Account) -> Result<bool> {
-    Ok(can_freeze(light, account) && light.may_be_frozen(account.posting.account).await?)
+    let id = account.posting.account;
+    Ok(account.standing.is_locked()
+        || (can_freeze(light, account) && light.may_be_frozen(id).await?))
 }
 
 /// Whether a holder of `account` has only classical and retired keys.

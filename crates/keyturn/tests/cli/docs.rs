@@ -107,6 +107,20 @@ fn a_bank_gets_from_a_new_account_to_a_reconciled_day() {
 }
 
 #[test]
+fn an_issuer_lists_its_banks_and_one_recovers_from_a_stolen_wallet() {
+    let (_sandbox, output) = run_page("members.md");
+    for words in [
+        "ALDRDEFFXXX",
+        "USABA:021040078",
+        "The register is on",
+        "locks      ",
+        "has a new message key",
+    ] {
+        assert!(output.contains(words), "{words} is not in {output}");
+    }
+}
+
+#[test]
 fn a_clearing_house_gets_from_a_new_asset_to_its_redemption() {
     let (_sandbox, output) = run_page("clearing.md");
     for words in [

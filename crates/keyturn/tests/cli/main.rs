@@ -39,6 +39,8 @@ mod imported_keys;
 mod keys;
 mod load;
 mod localnet;
+#[cfg(feature = "protocol-2")]
+mod members;
 mod newcomers;
 mod node;
 mod offline;

@@ -1,10 +1,11 @@
-//! A draft's line that is no payment: an opening, an order of an issuer, a hold, or a hold's end.
+//! A draft's line that is no payment: an opening, an order of an issuer, a hold, a hold's end, or a message key.
 
 use keyturn_api::Encoded;
 use keyturn_chain::{
-    AccountId, AccountKind, Action, Amount, AssetCode, Details, Pledge, Reference, Suspension,
+    AccountId, AccountKind, Action, Agent, Amendment, Amount, AssetCode, Details, Pledge,
+    Publication, Reference, Suspension,
 };
-use keyturn_crypto::{Hash, Owner};
+use keyturn_crypto::{Hash, MessageKey, Owner};
 use serde::{Deserialize, Serialize};
 
 /// What such a line has beyond its account and its amount.
@@ -37,6 +38,25 @@ pub enum Act {
         reference: Reference,
         details: Encoded<Details>,
     },
+    AddAgent {
+        agent: Agent,
+        may_move: bool,
+    },
+    RemoveAgent {
+        agent: Agent,
+    },
+    ForgetAgent {
+        agent: Agent,
+    },
+    StartRegister {},
+    Publish {
+        secret: Hash,
+        key: MessageKey,
+        replaces: Option<Hash>,
+    },
+    Lock {
+        locked: bool,
+    },
 }
 
 impl Act {
@@ -61,6 +81,16 @@ impl Act {
                 reference: hold.reference,
                 details: Encoded(hold.details.clone()),
             },
+            Action::Amend(amendment) => match Amendment::clone(amendment) {
+                Amendment::Add { agent, may_move, .. } => Self::AddAgent { agent, may_move },
+                Amendment::Remove(agent) => Self::RemoveAgent { agent },
+                Amendment::Forget(agent) => Self::ForgetAgent { agent },
+                Amendment::Start => Self::StartRegister {},
+            },
+            Action::Publish(it) => {
+                Self::Publish { secret: it.secret, key: it.key.clone(), replaces: it.replaces }
+            }
+            Action::Lock { is_locked, .. } => Self::Lock { locked: *is_locked },
             _ => return None,
         })
     }
@@ -69,6 +99,7 @@ impl Act {
         let pledge = |sender, reference, Encoded(details)| {
             Pledge { sender, reference, receiver: to, amount, details }.into()
         };
+        let amend = |amendment: Amendment| Action::Amend(amendment.into());
         match self {
             Self::Open { keys, kind, asset } => Action::Open { keys, amount, kind, asset },
             Self::Issue {} => Action::Issue { amount },
@@ -83,6 +114,16 @@ impl Act {
             Self::Decline { sender, reference, details } => {
                 Action::Decline(pledge(sender, reference, details))
             }
+            Self::AddAgent { agent, may_move } => {
+                amend(Amendment::Add { agent, account: to, may_move })
+            }
+            Self::RemoveAgent { agent } => amend(Amendment::Remove(agent)),
+            Self::ForgetAgent { agent } => amend(Amendment::Forget(agent)),
+            Self::StartRegister {} => amend(Amendment::Start),
+            Self::Publish { secret, key, replaces } => {
+                Action::Publish(Publication { secret, key, replaces }.into())
+            }
+            Self::Lock { locked } => Action::Lock { account: to, is_locked: locked },
         }
     }
 }

@@ -61,4 +61,9 @@ impl Suspending {
         let account = self.account.id(&self.source.roots)?;
         self.acting.run(&self.source, &self.from, Action::Suspend { account, suspension })
     }
+
+    pub fn lock(self, is_locked: bool) -> Result<Report> {
+        let account = self.account.id(&self.source.roots)?;
+        self.acting.run(&self.source, &self.from, Action::Lock { account, is_locked })
+    }
 }

@@ -86,6 +86,11 @@ pub enum Command {
     },
     /// Lift an account's suspension
     Reinstate(issuing::Suspending),
+    /// As an asset's issuer, freeze an account whose wallet is stolen, until a grant gives it new keys
+    Lock(issuing::Suspending),
+    /// Lift a lock that was a mistake. The old keys then sign again, and what they have signed can take
+    /// effect
+    Unlock(issuing::Suspending),
     /// Report each asset's supply, and how much money rests on each suite of keys
     Supply(Source),
 }
@@ -144,6 +149,8 @@ impl Command {
                 suspending.run(only.map_or(Suspension::Both, Into::into))
             }
             Self::Reinstate(suspending) => suspending.run(Suspension::None),
+            Self::Lock(locking) => locking.lock(true),
+            Self::Unlock(locking) => locking.lock(false),
             Self::Supply(source) => supply(&source),
         }
     }
@@ -210,6 +217,7 @@ fn show(account: &Party, source: &Source) -> Result<Report> {
         let joint = joint::describe(&account.keys).map(|it| format!("\nholders  {it}")).unwrap_or_default();
         let terms = light.asset_terms(account.standing.asset()).await?;
         let (held, suspension) = (account.standing.held(), account.standing.suspension());
+        let is_locked = account.standing.is_locked();
         let is_suspended = suspension != Suspension::None;
         let mut money = in_asset(balance, terms);
         money.extend((held.0 > 0).then(|| format!("\nheld     {}", in_asset(held, terms))));
@@ -217,8 +225,9 @@ fn show(account: &Party, source: &Source) -> Result<Report> {
         let fields = json!({"id": id, "kind": kind, "balance": balance, "held": held,
             "asset": terms.map(|it| it.code), "decimals": terms.map(|it| it.decimals),
             "suspended": is_suspended, "suspension": suspension,
-            "height": height, "time": time, "suite": suite, "entries": entries, "frozen": frozen, "frozen_proved": !can_freeze(&light, &account), "threshold": threshold, "holders": holders});
+            "height": height, "time": time, "suite": suite, "entries": entries, "frozen": frozen, "frozen_proved": is_locked || !can_freeze(&light, &account), "locked": is_locked, "threshold": threshold, "holders": holders});
         let state = match (frozen, can_freeze(&light, &account)) {
+            _ if is_locked => "\nlocked   by its issuer: it receives, but cannot pay or rekey",
             (true, _) => "\nfrozen   yes, by the nodes' word, with no proof: it receives, but cannot pay or rekey",
             (false, true) => "\nfrozen   no, by the nodes' word, with no proof",
             (false, false) => "",

@@ -2,12 +2,15 @@
 
 use std::path::PathBuf;
 
+use keyturn_chain::{Action, Mailbox, Publication};
 use keyturn_client::Wallet;
-use keyturn_crypto::MemberSecret;
+use keyturn_crypto::{MemberSecret, Rule};
 use serde_json::json;
 
+use super::register::register_of;
+use crate::commands::payment::Acting;
 use crate::failure::{BAD_INPUT, Result, failure};
-use crate::output::Report;
+use crate::output::{Report, progress};
 use crate::party::Party;
 use crate::source::Source;
 
@@ -16,9 +19,18 @@ pub struct Args {
     /// The bank's account: a wallet, or test:N
     #[arg(long, value_name = "WALLET")]
     from: Party,
-    /// Only make the file, and ask no node. Protocol version 6 has no place for the key
-    #[arg(long)]
+    /// Only make or change the file, and ask no node. Protocol version 6 has no place for the key
+    #[arg(long, conflicts_with_all = ["lost", "draft", "receipt"])]
     no_publish: bool,
+    /// Add a new message key. The earlier ones stay in the file, and open the messages of their time
+    #[arg(long)]
+    rotate: bool,
+    /// Replace what the register has of a file that is lost. Its messages can no longer be read, and a
+    /// transaction that was sent with it gets a conflict if it is sent again
+    #[arg(long)]
+    lost: bool,
+    #[command(flatten)]
+    acting: Acting,
     #[command(flatten)]
     source: Source,
 }
@@ -28,44 +40,111 @@ struct Held {
     secret: MemberSecret,
     /// `None` for a test account.
     file: Option<PathBuf>,
-    is_new: bool,
+    change: Change,
+}
+
+/// What this run has done to the file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Change {
+    None,
+    Made,
+    Rotated,
 }
 
 impl Args {
     pub fn run(self) -> Result<Report> {
-        if !self.no_publish {
-            let cause = "publishing a message key needs protocol version 7; give --no-publish";
-            return Err(failure("refused", cause));
-        }
         let account = self.from.id(&self.source.roots)?;
-        let Held { secret, file, is_new } = self.hold()?;
+        let mailbox = if self.no_publish { None } else { self.mailbox()? };
+        let Held { secret, file, change } = self.hold(mailbox.as_ref())?;
         let (fingerprint, key) = (secret.fingerprint(), secret.message_key());
-        let place = match (&file, is_new) {
-            (Some(file), true) => format!(
-                "Made {}. Back it up, and copy it to each machine that runs this account's gateway",
-                file.display()
-            ),
-            (Some(file), false) => format!("{} was there, and is kept", file.display()),
+        let spread = "Back it up, and copy it to each machine that runs this account's gateway";
+        let place = match (file.as_ref().map(|it| it.display()), change) {
+            (Some(file), Change::Made) => format!("Made {file}. {spread}"),
+            (Some(file), Change::Rotated) => format!("{file} has a new message key. {spread}"),
+            (Some(file), Change::None) => format!("{file} was there, and is kept"),
             (None, _) => "A test account's secret derives from its public seed".to_owned(),
         };
-        let fields = json!({
-            "account": account, "file": file.map(|it| it.display().to_string()), "made": is_new,
-            "fingerprint": fingerprint, "message_key": key, "published": false,
-        });
-        Ok(Report::new(&fields, format!("{place}\nIts fingerprint is {fingerprint}")))
+        let said = format!("{place}\nIts fingerprint is {fingerprint}");
+        let is_known = mailbox
+            .as_ref()
+            .is_some_and(|it| (it.secret, it.key.as_ref()) == (fingerprint, Some(&key)));
+        let sends = !self.no_publish && !is_known;
+        let report = if sends {
+            let replaces = mailbox.map(|it| it.secret).filter(|it| *it != fingerprint);
+            let publication = Publication { secret: fingerprint, key: key.clone(), replaces };
+            let sent =
+                self.acting.run(&self.source, &self.from, Action::Publish(publication.into()));
+            sent.inspect_err(|_| progress(&said))?.headed(&said)
+        } else {
+            let known = if is_known { "\nThe register has its newest key" } else { "" };
+            Report::new(&json!({}), format!("{said}{known}"))
+        };
+        let is_published = sends && report.is_ok() && !self.acting.is_draft();
+        Ok(report
+            .with_field("account", json!(account))
+            .with_field("file", file.map(|it| it.display().to_string()))
+            .with_field("made", change == Change::Made)
+            .with_field("fingerprint", json!(fingerprint))
+            .with_field("message_key", json!(key))
+            .with_field("published", is_published))
     }
 
-    /// Makes the secret, unless the account has one here.
-    fn hold(&self) -> Result<Held> {
+    /// What the register has of the account.
+    fn mailbox(&self) -> Result<Option<Mailbox>> {
+        let account = self.from.id(&self.source.roots)?;
+        self.source.run("the register", async |light| {
+            light.present().await?;
+            if !light.version().has(Rule::Registers) {
+                let cause = "publishing a message key needs protocol version 7; give --no-publish";
+                return Err(failure("refused", cause));
+            }
+            Ok(register_of(&light, account).await?.mailbox(&account).cloned())
+        })
+    }
+
+    /// Makes the secret, unless the account has one here or the register names one.
+    fn hold(&self, mailbox: Option<&Mailbox>) -> Result<Held> {
         if let Some(secret) = self.from.test_secret(&self.source.roots)? {
-            return Ok(Held { secret, file: None, is_new: false });
+            if self.rotate {
+                return Err(failure(
+                    BAD_INPUT,
+                    "a test account has no file, so it has only one key",
+                ));
+            }
+            self.require_fit(Some(&secret), mailbox)?;
+            return Ok(Held { secret, file: None, change: Change::None });
         }
         let wallet = self.from.wallet();
         let wallet = Wallet::open(wallet.ok_or_else(|| failure(BAD_INPUT, "give a wallet"))?)?;
-        let (secret, is_new) = match wallet.member_secret()? {
-            Some(secret) => (secret, false),
-            None => (wallet.create_member_secret()?, true),
+        let found = wallet.member_secret()?;
+        self.require_fit(found.as_ref(), mailbox)?;
+        // A lock or a claim has shut it, so whoever had the wallet has the keys that were in this file.
+        let is_shut = mailbox.is_some_and(|it| it.key.is_none());
+        let (secret, change) = match found {
+            None => (wallet.create_member_secret()?, Change::Made),
+            Some(_) if self.rotate || is_shut => (wallet.rotate_message_key()?, Change::Rotated),
+            Some(secret) => (secret, Change::None),
         };
-        Ok(Held { secret, file: Some(wallet.member_secret_file()), is_new })
+        Ok(Held { secret, file: Some(wallet.member_secret_file()), change })
+    }
+
+    /// Fails if publishing from this file would take the place of another, unless that is lost.
+    fn require_fit(&self, found: Option<&MemberSecret>, mailbox: Option<&Mailbox>) -> Result<()> {
+        let Some(Mailbox { secret: named, key, .. }) = mailbox.filter(|_| !self.lost) else {
+            return Ok(());
+        };
+        let flaw = match found {
+            None => "this wallet lacks its file",
+            Some(secret) if secret.fingerprint() != *named => "this wallet's file has another",
+            Some(secret) if key.as_ref().is_some_and(|key| !secret.has(key)) => {
+                "this copy of its file lacks the published message key"
+            }
+            Some(_) => return Ok(()),
+        };
+        let remedy = "Copy member.secret from a gateway's machine or a backup. If no copy is left, give --lost";
+        Err(failure(
+            "missing_key",
+            format_args!("the register names the secret {named}, and {flaw}. {remedy}"),
+        ))
     }
 }
