@@ -10,10 +10,10 @@ from typing import Any, TypeVar, cast
 
 from keyturn.accounts import Entry, Role, Statement, StatementPage
 from keyturn.blocks import Certificate, Contents, Evidence, Handover, Header
-from keyturn.bodies import tree_of
 from keyturn.controls import Control, Notice
 from keyturn.encoding import decode, from_hex
 from keyturn.errors import Invalid, require
+from keyturn.hashing import tree_of
 from keyturn.schedule import Schedule
 from keyturn.transfers import Order, Transfer
 

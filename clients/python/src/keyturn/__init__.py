@@ -29,7 +29,7 @@ from .genesis import Genesis
 from .history import HeaderRun, verify_history
 from .intents import NewReference
 from .keys import Keys, Suite
-from .log import LogEntry, LogReceipt
+from .log import LogEntry, LogFact, LogReceipt
 from .owners import Joint
 from .proofs import Checkpoint, ProofFile
 from .reader import Account, VerifiedReceipt
@@ -84,6 +84,7 @@ __all__ = [
     "Keys",
     "KeyturnError",
     "LogEntry",
+    "LogFact",
     "LogReceipt",
     "NameTaken",
     "NewReference",

@@ -12,6 +12,7 @@ from .details import NO_DETAILS, Details
 from .encoding import U32, U64, Hash, Marked, encode
 from .errors import require
 from .hashing import Path, Tree, digest
+from .interbank import Committed, Declined
 from .owners import Owner
 from .profiles import Floor, Lasting, Profile
 from .references import Reference
@@ -44,8 +45,19 @@ class LogSummary:
 
 
 @dataclass(frozen=True)
+class RegistersSummary:
+    since: U64
+    """The first height of protocol version 7."""
+    digest: Hash
+
+
+_OptionalRegisters = Annotated[RegistersSummary | None, Marked(b"\xfe" + b"\xff" * 7)]
+
+
+@dataclass(frozen=True)
 class StateSummary:
     log: Annotated[LogSummary | None, Marked(b"\xff" * 8)] = field(default=None, kw_only=True)
+    registers: _OptionalRegisters = field(default=None, kw_only=True)
     height: U64
     accounts: Tree
     key_widths: Hash
@@ -129,6 +141,14 @@ class Role(IntEnum):
     ENDER = 11
     DEBTOR = 12
     CREDITOR = 13
+    TELLER = 14
+    TOLD = 15
+    REGISTRAR = 16
+    PUBLISHER = 17
+    LOCKER = 18
+    LOCKED = 19
+    UNLOCKED = 20
+    ANSWERER = 21
 
     @property
     def is_senders(self) -> bool:
@@ -137,6 +157,7 @@ class Role(IntEnum):
 
 
 _OF_OTHERS_ORDERS = {Role.RECEIVER, Role.SUSPENDED, Role.REINSTATED, Role.DEBTOR, Role.CREDITOR}
+_OF_OTHERS_ORDERS |= {Role.TOLD, Role.LOCKED, Role.UNLOCKED, Role.ANSWERER}
 _DEBITED = {Role.PAYER, Role.OPENER, Role.REDEEMER, Role.RESERVER}
 
 
@@ -149,6 +170,10 @@ class Entry:
     details: Annotated[Details, Marked(b"\xfe", NO_DETAILS)] = field(
         default=NO_DETAILS, kw_only=True
     )
+    annex: Annotated[Committed | Declined | None, Marked(b"\xfd")] = field(
+        default=None, kw_only=True
+    )
+    """From protocol version 7: a message's commitment, or why a hold was declined."""
     role: Role
     counterparty: Hash
     amount: U64

@@ -9,6 +9,8 @@ from .encoding import U32, U64, Hash, Marked, encode
 from .errors import require
 from .hashing import Path, Tree, climb, digest, leaf
 
+ENCLOSURES = Marked(b"\xfe\xff\xff\xff")
+
 
 @dataclass(frozen=True)
 class Header:
@@ -29,14 +31,29 @@ class Header:
 
 
 @dataclass(frozen=True)
+class EnclosureTrees:
+    deadlines: Tree
+    envelopes: Tree
+
+    def __post_init__(self) -> None:
+        is_used = self.deadlines.size > 0 or self.envelopes.size > 0
+        require(is_used, "the encoding marks a field that is empty")
+
+
+@dataclass(frozen=True)
 class Contents:
     clock_ms: U64
     batches: Hash
     witnesses: Annotated[Tree | None, Marked(b"\xff" * 4)] = field(default=None, kw_only=True)
     """From protocol version 3, the transfers' signatures stand apart."""
+    enclosures: Annotated[EnclosureTrees | None, ENCLOSURES] = field(default=None, kw_only=True)
+    """From protocol version 7, if any transfer came with a deadline or a message."""
     controls: Tree
     transfers: Tree
     postings: Tree
+
+    def __post_init__(self) -> None:
+        require(bool(self.witnesses) or not self.enclosures, "enclosures come after witnesses")
 
     @cached_property
     def hash(self) -> bytes:

@@ -1,16 +1,18 @@
 """Block bodies from protocol version 3 on. No payment or receipt needs one."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from typing import Annotated
 
 from .accounts import Posting
-from .blocks import Contents
+from .blocks import ENCLOSURES, Contents
 from .controls import Control
 from .details import Details
-from .encoding import U32, U64, Hash, encode
-from .hashing import GrowingTree, Tree
+from .encoding import U32, U64, Hash
+from .envelopes import Enclosures
+from .hashing import Tree, tree_of
+from .interbank import Capsule
 from .references import Reference
-from .transfers import Outcome, Pay, Transfer
+from .transfers import Item, Outcome, Pay, Transfer
 
 
 @dataclass(frozen=True)
@@ -55,12 +57,26 @@ class OfAtomic:
 
 
 @dataclass(frozen=True)
+class DroppedItem:
+    place: U32
+    item: Item
+
+
+@dataclass(frozen=True)
+class OfDispatch:
+    signatures: bytes
+    members: U32
+    dropped: tuple[DroppedItem, ...]
+    unused: tuple[Capsule, ...]
+
+
+@dataclass(frozen=True)
 class Listed:
     transfer: Transfer
     outcome: Outcome
 
 
-Witness = Single | OfRekey | OfBulk | OfBulkWithDetails | OfAtomic
+Witness = Single | OfRekey | OfBulk | OfBulkWithDetails | OfAtomic | OfDispatch
 
 
 @dataclass(frozen=True)
@@ -75,6 +91,7 @@ class Body:
     mark: U32
     signatures: Kept | Tree
     """A node may prune the witnesses, and keep only their tree."""
+    enclosures: Annotated[Enclosures | None, ENCLOSURES] = field(default=None, kw_only=True)
     controls: tuple[Control, ...]
     transfers: tuple[Listed, ...]
     postings: tuple[Posting, ...]
@@ -83,8 +100,7 @@ class Body:
         kept = self.signatures
         witnesses = tree_of(kept.witnesses, Witness) if isinstance(kept, Kept) else kept
         lists = map(tree_of, (self.controls, self.transfers, self.postings))
-        return Contents(self.clock_ms, self.batches, *lists, witnesses=witnesses)
-
-
-def tree_of(items: Sequence[object], kind: object = None) -> Tree:
-    return Tree(len(items), GrowingTree([encode(item, kind) for item in items]).root())
+        enclosures = self.enclosures.trees if self.enclosures else None
+        return Contents(
+            self.clock_ms, self.batches, *lists, witnesses=witnesses, enclosures=enclosures
+        )

@@ -4,15 +4,16 @@ from dataclasses import dataclass, field
 from typing import Annotated, ClassVar, Self
 
 from .caching import cached_property
-from .encoding import LATER, U8, U16, U32, U64, Decoder, Marked, encode
+from .encoding import LATER, U8, U16, U32, U64, Decoder, Hash, Marked, encode
 from .errors import require
 from .hashing import digest
 from .keys import Keys, Suite, rises
 from .schemes import find_scheme
 
-KNOWN_VERSIONS = (1, 2, 3, 4, 5, 6)
+KNOWN_VERSIONS = (1, 2, 3, 4, 5, 6, 7)
 BLOCK_RANGES = {"block_ms": (20, 60_000), "max_block_bytes": (2**20, 2**26)}
 MAX_MEMBERS = 1024
+MAX_READERS = 256
 MAX_WEIGHT = 2**40
 
 
@@ -59,6 +60,33 @@ class Lineage:
 
 
 @dataclass(frozen=True)
+class ListedReader:
+    """The specification's `Reader`."""
+
+    name: str
+    keys: Hash
+    """The fingerprint of its keys."""
+
+
+@dataclass(frozen=True)
+class Access:
+    """Whether a network is closed, and who beside its validators may read all of it."""
+
+    closed: bool = False
+    readers: tuple[ListedReader, ...] = ()
+
+    def check(self) -> None:
+        require(len(self.readers) <= MAX_READERS, "the committee has too many readers")
+        require(
+            rises([int.from_bytes(it.keys) for it in self.readers]), "the readers' keys do not rise"
+        )
+        require(all(is_name(it.name) for it in self.readers), "a reader has a bad name")
+
+
+OPEN = Access()
+
+
+@dataclass(frozen=True)
 class _WithLineage:
     TAG: ClassVar[bytes] = b"\xff" * 4
 
@@ -72,6 +100,16 @@ class _WithLineage:
 
 
 @dataclass(frozen=True)
+class _WithAccess(_WithLineage):
+    TAG: ClassVar[bytes] = b"\xfe" + b"\xff" * 3
+
+    access: Access
+
+    def __post_init__(self) -> None:
+        require(self.access != OPEN, "the encoding marks a field that is empty")
+
+
+@dataclass(frozen=True)
 class Committee:
     number: U32
     first_height: U64
@@ -80,14 +118,18 @@ class Committee:
     suite: Suite
     members: tuple[Member, ...]
     lineage: Lineage | None = field(default=None, kw_only=True, metadata=LATER)
+    access: Access = field(default=OPEN, kw_only=True, metadata=LATER)
 
     def to_bytes(self) -> bytes:
+        if self.access != OPEN:
+            return encode(self, _WithAccess)
         return encode(self, early=True) if self.lineage is None else encode(self, _WithLineage)
 
     @classmethod
     def read_from(cls, decoder: Decoder) -> Self:
-        if decoder.is_at(_WithLineage.TAG):
-            return cls(**vars(decoder.read(_WithLineage)))
+        for form in (_WithLineage, _WithAccess):
+            if decoder.is_at(form.TAG):
+                return cls(**vars(decoder.read(form)))
         return decoder.read(cls, early=True)
 
     @property
@@ -120,6 +162,8 @@ class Committee:
             require(self.version >= 5, "a committee has a lineage before protocol version 5")
             is_past = all(it.height <= self.first_height for it in self.time_set_backs)
             require(is_past, "the time is set back after the committee's first height")
+        require(self.version >= 7 or self.access == OPEN, "closure needs protocol version 7")
+        self.access.check()
         for scheme in map(find_scheme, (*self.suite.schemes, *self.retired)):
             usable = scheme.since_version <= self.version
             require(usable, f"{scheme.name} is not usable in protocol version {self.version}")

@@ -5,6 +5,7 @@ from typing import Annotated
 
 from .assets import AssetTerms
 from .clearing import AssetCode
+from .committee import ListedReader
 from .encoding import U8, U16, U32, U64, Hash, encode
 from .hashing import Path, Tree, digest
 from .keys import Keys, PublicKey, Suite
@@ -114,12 +115,19 @@ class Retire:
     schemes: tuple[U8, ...]
 
 
+@dataclass(frozen=True)
+class ChangeAccess:
+    close: bool
+    add: tuple[ListedReader, ...]
+    remove: tuple[Hash, ...]
+
+
 _EarlyChange = Suite | Version | Members | NewKeys | SuiteWithWindow | Tree | Parameters
 
 
 @dataclass(frozen=True)
 class Proposal:
-    change: _EarlyChange | SetTimeBack | AssetTerms | NewAsset | Retire
+    change: _EarlyChange | SetTimeBack | AssetTerms | NewAsset | Retire | ChangeAccess
     """A tree is that of grants."""
     activation: U64
     min_ready: U16

@@ -12,8 +12,9 @@ from binascii import unhexlify
 from collections.abc import Callable
 from dataclasses import dataclass, fields, is_dataclass
 from enum import IntEnum
-from functools import cache
+from functools import cache, reduce
 from itertools import groupby
+from operator import or_
 from struct import Struct
 from types import NoneType, UnionType
 from typing import Annotated, Any, TypeVar, Union, cast, get_args, get_origin, get_type_hints
@@ -134,8 +135,10 @@ def _codec(kind: Any, early: bool = False) -> _Codec:
     if kind == ShortBytes:
         return _Codec(lambda it: len(it).to_bytes() + it, lambda it: it.take(it.number(1)))
     if origin is Annotated and isinstance(marked := arguments[1], Marked):
-        present = get_args(arguments[0])[0] if marked.absent is None else arguments[0]
-        return _marked(marked, _codec(present))
+        present = [it for it in get_args(arguments[0]) if it is not NoneType]
+        return _marked(
+            marked, _codec(reduce(or_, present) if marked.absent is None else arguments[0])
+        )
     if origin is Annotated:
         return _number(arguments[1]) if arguments[0] is int else _array(arguments[1])
     if origin is tuple:

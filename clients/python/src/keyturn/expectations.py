@@ -3,9 +3,10 @@
 from dataclasses import dataclass
 from uuid import UUID
 
-from .clearing import Hold
+from .clearing import Accept, Hold, Pledge
 from .errors import Invalid, Rejected, require
-from .log import LogReceipt
+from .interbank import Message, ToTell
+from .log import LogFact, LogReceipt
 from .proofs import Subject
 from .references import in_columns, known_as
 from .transfers import Open, Order, Outcome, Pay, Receipt
@@ -27,6 +28,12 @@ class Expected:
         elif isinstance(subject, LogReceipt):
             self._check_names(subject.sender, subject.entry.reference)
             self._check_effect(None, subject.entry.outcome, subject)
+        elif isinstance(subject, LogFact):
+            fact = subject.fact
+            # The log does not say which order has ended a hold, and only its pledge counts.
+            if isinstance(fact, Pledge):
+                fact = Order(fact.receiver, fact.reference, 0, Accept(fact))
+            self.check(fact, subject.entry.outcome, subject)
         else:
             terms = (self.sender, self.reference, self.to, self.amount)
             require(all(it is None for it in terms), "the file proves a block, and no transfer")
@@ -62,6 +69,8 @@ def _payment(order: Order, outcome: Outcome) -> tuple[bytes, int]:
         return pledge.receiver, pledge.amount
     if isinstance(order.action, Pay | Hold):
         return order.action.receiver, order.action.amount
+    if isinstance(order.action, Message) and not isinstance(order.action.purpose, ToTell):
+        return order.action.receiver, order.action.purpose.amount
     if isinstance(order.action, Open):
         return order.action.account, order.action.amount
     raise Invalid("the receipt is of an order that pays nobody")

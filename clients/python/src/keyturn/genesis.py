@@ -2,14 +2,25 @@
 
 import os
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Self, TypeVar, get_type_hints
 
 from .blocks import Header
 from .caching import cached_property
-from .committee import BLOCK_RANGES, Committee, Lineage, Member, Terms, check_ranges, is_name
-from .encoding import FORMAT_VERSION, U16, U32, U64, Hash, encode, from_hex
+from .committee import (
+    BLOCK_RANGES,
+    OPEN,
+    Access,
+    Committee,
+    Lineage,
+    ListedReader,
+    Member,
+    Terms,
+    check_ranges,
+    is_name,
+)
+from .encoding import FORMAT_VERSION, LATER, U16, U32, U64, Hash, encode, from_hex
 from .errors import Invalid, require
 from .files import read_json
 from .hashing import digest
@@ -59,6 +70,7 @@ class Genesis:
     suite: Suite
     validators: tuple[Founder, ...]
     accounts: Allocation
+    access: Access = field(default=OPEN, kw_only=True, metadata=LATER)
 
     @classmethod
     def load(cls, file: str | Path) -> Self:
@@ -103,13 +115,17 @@ class Genesis:
             Allocation, accounts, supply=int(accounts["supply"]), root=from_hex(accounts["root"])
         )
         suite = Suite.parse(fields["suite"])
+        given = fields.get("access", {"closed": False, "readers": []})
+        require(isinstance(given["closed"], bool), "`closed` is neither true nor false")
+        readers = (_build(ListedReader, it, keys=from_hex(it["keys"])) for it in given["readers"])
+        fields = fields | {"access": _build(Access, given, readers=tuple(readers))}
         genesis = _build(cls, fields, suite=suite, validators=founders, accounts=allocation)
         genesis._check()
         return genesis
 
     @cached_property
     def hash(self) -> bytes:
-        return digest("genesis", encode(self))
+        return digest("genesis", encode(self, early=self.version < 7))
 
     @cached_property
     def committee(self) -> Committee:
@@ -117,7 +133,14 @@ class Genesis:
         terms = Terms(self.block_ms, self.max_block_bytes, None) if self.version >= 3 else None
         lineage = Lineage() if self.version >= 5 else None
         return Committee(
-            0, 0, self.version, self.suite, tuple(members), terms=terms, lineage=lineage
+            0,
+            0,
+            self.version,
+            self.suite,
+            tuple(members),
+            terms=terms,
+            lineage=lineage,
+            access=self.access,
         )
 
     def _check(self) -> None:

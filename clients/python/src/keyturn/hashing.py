@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from functools import cache
 from hashlib import sha256
 
-from .encoding import U32, Hash
+from .encoding import U32, Hash, encode
 from .errors import Invalid, require
 
 Path = tuple[Hash, ...]
@@ -93,3 +93,7 @@ class Tree:
 
     def check(self, encoded: bytes, position: int, path: Path) -> None:
         require(self.holds(encoded, position, path), "the path does not lead to the root")
+
+
+def tree_of(items: Sequence[object], kind: object = None) -> Tree:
+    return Tree(len(items), GrowingTree([encode(item, kind) for item in items]).root())

@@ -1,13 +1,22 @@
 """The proof that a hold is open."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from typing import Annotated
 
 from .accounts import StateSummary
 from .blocks import Header
 from .clearing import Pledge
-from .encoding import U32, U64, Hash, encode
+from .encoding import U32, U64, Hash, Marked, encode
 from .errors import Invalid, require
 from .hashing import Path
+
+
+@dataclass(frozen=True)
+class Bounds:
+    """What protocol version 7 adds to a hold."""
+
+    deadline_ms: U64 | None = None
+    is_interbank: bool = False
 
 
 @dataclass(frozen=True)
@@ -15,6 +24,7 @@ class OpenHold:
     id: Hash
     pledge: Pledge
     until: U64
+    bounds: Annotated[Bounds, Marked(b"\xfe", Bounds())] = field(default=Bounds(), kw_only=True)
     terms: Hash | None
 
 

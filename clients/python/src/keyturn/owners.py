@@ -12,7 +12,7 @@ from .errors import require
 from .hashing import digest
 from .keys import Keys, Suite
 
-NEWEST_VERSION = 6
+NEWEST_VERSION = 7
 MAX_HOLDERS = 8
 MAX_JOINT_BYTES = 16_384
 MAX_TRANSFER_BYTES = 196_608

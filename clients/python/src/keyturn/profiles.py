@@ -3,7 +3,8 @@
 from dataclasses import dataclass
 
 from .clearing import Suspension
-from .encoding import U16, U32, U64
+from .encoding import U8, U16, U32, U64
+from .errors import require
 from .sent import Sent
 
 
@@ -31,12 +32,29 @@ class Lasting:
     """The sent record as version 5 found it, unless that was empty."""
 
 
+_LOCKED = 4
+
+
 @dataclass(frozen=True)
 class Profile:
     memory: Lasting | Floor
     logged_epoch: U32
     logged: U32
     asset: U16
-    suspension: Suspension
+    restraints: U8
+    """Its suspension, with 4 added if it is locked."""
     held: U64
     """The money in the account's open holds, which its balance leaves out."""
+
+    def __post_init__(self) -> None:
+        is_known = self.restraints < 2 * _LOCKED
+        require(is_known, f"the encoding has the unknown variant {self.restraints}")
+
+    @property
+    def suspension(self) -> Suspension:
+        return Suspension(self.restraints % _LOCKED)
+
+    @property
+    def locked(self) -> bool:
+        """Whether its issuer has it count as frozen, from protocol version 7."""
+        return self.restraints >= _LOCKED

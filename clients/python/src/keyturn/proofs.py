@@ -7,10 +7,10 @@ from typing import Self
 from .blocks import Ancestry, Certificate, Handover, Header
 from .encoding import FORMAT_VERSION, U16, U64, Hash, decode, encode
 from .errors import require
-from .log import LogReceipt
+from .log import LogFact, LogReceipt
 from .transfers import Receipt
 
-Subject = Header | Receipt | LogReceipt
+Subject = Header | Receipt | LogReceipt | LogFact
 
 _MAGIC = b"KTNPROOF"
 _VERSION = encode(FORMAT_VERSION, U16)

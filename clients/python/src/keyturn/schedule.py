@@ -56,6 +56,7 @@ class Schedule:
         require(has_lineage == (old.version >= 5), "a lineage must start after version 5 has")
         inherited = tuple(it for it in new.time_set_backs if it.height < new.first_height)
         require(inherited == old.time_set_backs, "the earlier set-backs of the time differ")
+        require(new.access.closed or not old.access.closed, "the handover opens a closed network")
         self.check_commit(header, handover.seal)
         new.check()
         new.check_ratchet(old)

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from enum import IntEnum
 from functools import partial
-from typing import Annotated, Self
+from typing import Annotated, Any, Self, cast, get_args
 
 from .blocks import Contents, Header
 from .caching import cached_property
@@ -13,6 +13,7 @@ from .details import NO_DETAILS, Details
 from .encoding import LATER, U8, U32, U64, Decoder, Hash, Marked, decode, encode
 from .errors import Invalid, require
 from .hashing import Path, digest
+from .interbank import Amend, Answer, Capsule, Lock, Message, Publish
 from .owners import Identity, Owner, check_holders, is_by_digest
 from .references import Reference
 from .signer import JointSigner, Signer
@@ -122,9 +123,58 @@ class SettlementTerms:
         return digest("terms", encode(self))
 
 
+@dataclass(frozen=True)
+class Part:
+    """A member's action, with what travels beside it. No id covers that."""
+
+    action: "Pay | Cancel | Hold | Message | Answer | Amend"
+    deadline_ms: U64 | None = None
+    ciphertext: bytes = b""
+
+    def __post_init__(self) -> None:
+        is_timed = isinstance(self.action, Pay | Hold | Message)
+        require(is_timed or isinstance(self.action, Cancel | Answer | Amend), _NO_MEMBER)
+        require(is_timed or self.deadline_ms is None, "this order can have no deadline")
+        require(isinstance(self.action, Message) or not self.ciphertext, "only a message is sealed")
+
+    def to_bytes(self) -> bytes:
+        sealed = encode(self.ciphertext) if isinstance(self.action, Message) else b""
+        return encode(self.action, Action) + encode(self.deadline_ms, U64 | None) + sealed
+
+    @classmethod
+    def read_from(cls, decoder: Decoder) -> Self:
+        # One that is itself a dispatch is refused unread, so that no input nests deeply.
+        require(not decoder.is_at(bytes([get_args(Action).index(Dispatch)])), _NO_MEMBER)
+        action, deadline_ms = decoder.read(cast(Any, Action)), decoder.read(cast(Any, U64 | None))
+        return cls(action, deadline_ms, decoder.sized() if isinstance(action, Message) else b"")
+
+
+@dataclass(frozen=True)
+class Item:
+    reference: Reference
+    details: Details
+    part: Part
+
+
+@dataclass(frozen=True)
+class Dispatch:
+    """A bulk of holds, ends and messages, from protocol version 7."""
+
+    first: Part
+    rest: tuple[Item, ...]
+    capsules: tuple[Capsule, ...]
+
+    def __post_init__(self) -> None:
+        actions = (self.first.action, *(it.part.action for it in self.rest))
+        receivers = {it.receiver for it in actions if isinstance(it, Message)}
+        require(len(receivers) == len(self.capsules), "each receiver of a message has one capsule")
+
+
+_NO_MEMBER = "a dispatch has only payments, cancellations, holds, messages, ends and amendments"
 _OfVersion4 = Pay | Open | Rekey | Bulk | Claim
 _OfClearing = OpenIn | Issue | Redeem | Suspend | Hold | Accept | Decline | Expire | Atomic
-Action = _OfVersion4 | Cancel | _OfClearing
+_OfVersion7 = Message | Answer | Dispatch | Amend | Publish | Lock
+Action = _OfVersion4 | Cancel | _OfClearing | _OfVersion7
 MAX_BULK_PAYMENTS = 256
 # A long order may be valid for this many windows.
 LONG_WINDOWS = 512
@@ -190,6 +240,11 @@ class Order:
                 replace(self, reference=it.reference, details=it.details, action=it.leg)
                 for it in (Step(self.reference, self.details, atomic.leg), *atomic.rest)
             ]
+        if isinstance(dispatch := self.action, Dispatch):
+            return [
+                replace(self, reference=it.reference, details=it.details, action=it.part.action)
+                for it in (Item(self.reference, self.details, dispatch.first), *dispatch.rest)
+            ]
         if not isinstance(bulk := self.action, Bulk):
             return [self]
         first = BulkPayment(self.reference, bulk.receiver, bulk.amount, details=self.details)
@@ -209,7 +264,7 @@ class Order:
                 return any(it.details for it in rest)
             case Open(dated=True):
                 return True
-        return isinstance(self.action, Cancel | _OfClearing)
+        return isinstance(self.action, Cancel | _OfClearing | _OfVersion7)
 
     def to_bytes(self) -> bytes:
         if not self.needs_version_5:
@@ -274,6 +329,7 @@ class Transfer:
         is_new = self.order.after is not None or any(len(it.holders) > 1 for it in owners)
         require(version >= 4 or not is_new, "the transfer needs protocol version 4")
         require(version >= 5 or not self.order.needs_version_5, "it needs protocol version 5")
+        require(version >= 7 or not isinstance(action, _OfVersion7), "it needs protocol version 7")
         require(version < 5 or self.order.after is None, "protocol version 5 has no `after`")
         if version >= 4 and is_by_digest(owner, self.signatures):
             check_holders(owner, self.signatures, network, "transfer", encoded)
@@ -319,6 +375,12 @@ class Reason(IntEnum):
     WRONG_TERMS = 22
     BULK_FAILED = 23
     BULK_UNFUNDED = 24
+    LATE = 25
+    AGENT_MOVED = 26
+    UNKNOWN_AGENT = 27
+    REGISTER_FULL = 28
+    OTHER_SECRET = 29
+    LOCKED = 30
 
     def __bool__(self) -> bool:
         """So that `if receipt.reason:` holds for every rejection, also for that of number 0."""
@@ -326,11 +388,12 @@ class Reason(IntEnum):
 
 
 class Unpaid(IntEnum):
-    """The outcomes of a hold, and of its ends, that pay nobody and are no rejection."""
+    """The outcomes of a hold, of its ends, and of a message with no money. They pay nobody, and are no rejection."""
 
     HELD = 2
     DECLINED = 3
     EXPIRED = 4
+    DELIVERED = 5
 
 
 @dataclass(frozen=True)
@@ -342,6 +405,10 @@ class Outcome:
     @property
     def settled(self) -> bool:
         return self.reason is None and self.hold is None
+
+    @property
+    def needs_version_7(self) -> bool:
+        return self.hold is Unpaid.DELIVERED or (self.reason or 0) >= Reason.LATE
 
     def to_bytes(self) -> bytes:
         return bytes([self.hold or 0] if self.reason is None else [1, self.reason])

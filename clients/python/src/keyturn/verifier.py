@@ -14,6 +14,7 @@ from .genesis import Genesis
 from .proofs import ByCertificate, ByCheckpoint, Checkpoint, ProofFile, Subject
 from .schedule import Schedule
 from .seen import SeenBlocks
+from .transfers import Receipt
 
 
 class Verifier:
@@ -103,6 +104,11 @@ class Verifier:
         if self.checkpoint is not None:
             _check_descent(self.checkpoint, anchor, schedule, proof.header)
         schedule.check_evidence(Evidence(proof.header, support.via, support.certificate))
+        if isinstance(proof.subject, Receipt) and proof.subject.outcome.needs_version_7:
+            version = schedule.committee(proof.header.height).version
+            require(
+                version >= 7, f"its outcome is an unknown variant in protocol version {version}"
+            )
 
         certified = [support.via.descendant] if support.via else []
         headers = [proof.header, *certified, *(handover.header for handover in later)]

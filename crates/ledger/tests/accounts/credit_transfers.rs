@@ -34,7 +34,7 @@ pub fn message(receiver: u32, purpose: Purpose) -> Action {
     Action::Message(Message { receiver: id(receiver), commitment: Hash([7; 32]), purpose }.into())
 }
 
-fn credit(number: u32, receiver: u32, amount: u64, deadline: Option<u64>) -> Item {
+pub fn credit(number: u32, receiver: u32, amount: u64, deadline: Option<u64>) -> Item {
     item(number, message(receiver, Purpose::Hold(Amount(amount))), deadline)
 }
 
@@ -74,14 +74,14 @@ impl Bank {
     }
 
     /// Its messages are sealed to their receivers' first keys.
-    fn dispatch(&self, who: u32, items: &[Item]) -> Transfer {
+    pub fn dispatch(&self, who: u32, items: &[Item]) -> Transfer {
         let last_valid = self.state.height() + WINDOW;
         let order =
             Order::dispatch(id(who), last_valid, items.to_vec(), capsules(items, |who| who));
         self.sign(order.unwrap(), &signer(who))
     }
 
-    fn end(&self, pledge: Pledge, verdict: Verdict) -> Item {
+    pub fn end(&self, pledge: Pledge, verdict: Verdict) -> Item {
         End { pledge, verdict }.order(self.state.height() + WINDOW).into()
     }
 
@@ -90,7 +90,7 @@ impl Bank {
     }
 
     /// What any node can prove of `fact`, whatever it has pruned.
-    fn prove(&self, fact: &Fact) -> Option<LogFact> {
+    pub fn prove(&self, fact: &Fact) -> Option<LogFact> {
         let (index, fact) =
             self.log.iter().enumerate().find_map(|(at, it)| Some((at, fact.as_in(it)?)))?;
         let path = Levels::new(merkle::leaves(&self.log)).path(index);

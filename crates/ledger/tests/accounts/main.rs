@@ -26,6 +26,7 @@ mod raise;
 mod redo;
 mod register;
 mod replay;
+mod samples;
 mod sent;
 mod snapshots;
 mod specification;
