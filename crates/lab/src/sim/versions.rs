@@ -1,4 +1,4 @@
-//! What a seeded run has of protocol versions 3 to 6.
+//! What a seeded run has of protocol versions 3 to 7.
 //!
 //! These draws come from streams of their own, so they change nothing else that a seed decides
 //! before it starts.
@@ -83,6 +83,13 @@ impl Simulation {
         }
         if arrives && self.clients.wants_house {
             self.keep_house();
+            if self.clients.wants_banks && ProtocolVersion::newest().has(Rule::CreditTransfers) {
+                self.raise_for_banks();
+                for machine in self.clients.rng.some_of(self.everyone(), 15) {
+                    self.machines[machine].binary =
+                        self.machines[machine].binary.min(ProtocolVersion::V6);
+                }
+            }
         }
     }
 
@@ -227,8 +234,20 @@ fn clearing_outcomes<'a>(bodies: impl Iterator<Item = &'a Body>) -> BTreeMap<Str
                 (Role::Ender, _) if atomic.contains(&order.reference) => {
                     "AcceptedByTerms".to_owned()
                 }
-                (Role::Ender | Role::Reserver, outcome) => format!("{outcome:?}"),
-                (role @ (Role::Issuer | Role::Redeemer | Role::Suspender), _) => {
+                (role @ (Role::Reserver | Role::Payer), _) if order.action.annex().is_some() => {
+                    format!("{role:?}WithMessage")
+                }
+                (Role::Answerer, outcome) => format!("{outcome:?}ByAnEnd"),
+                (Role::Ender | Role::Reserver | Role::Teller, outcome) => format!("{outcome:?}"),
+                (
+                    role @ (Role::Issuer
+                    | Role::Redeemer
+                    | Role::Suspender
+                    | Role::Registrar
+                    | Role::Publisher
+                    | Role::Locker),
+                    _,
+                ) => {
                     format!("{role:?}")
                 }
                 _ => continue,

@@ -19,7 +19,7 @@ fn a_thousand_seeds_keep_every_promise() {
     let (met, fewest) =
         (&summary.orders_5, |counts: &BTreeMap<_, u64>| counts.values().min().copied());
     assert!(met.raises > 70 && fewest(&met.outcomes) > Some(500), "{summary}");
-    assert!(met.dropped.len() == 7 && fewest(&met.dropped) > Some(30), "{summary}");
+    assert!(met.dropped.len() == 9 && fewest(&met.dropped) > Some(30), "{summary}");
     assert_eq!(summary.aftershocks.values().filter(|it| **it > 20).count(), 3, "{summary}");
     assert!(summary.claimed_seats > 10 && summary.claimed_accounts > 10, "{summary}");
 }

@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 
 use keyturn_chain::control::Change;
 use keyturn_chain::{
-    AccountId, AccountKind, Action, Amount, AssetCode, AssetTerms, Details, Leg, Memo, NewAsset,
-    Order, Pledge, Reference, Step, Suspension, Terms,
+    AccountId, AccountKind, Action, Amount, AssetCode, AssetTerms, Details, Item, Leg, Memo,
+    NewAsset, Order, Pledge, Reference, Step, Suspension, Terms,
 };
 use keyturn_crypto::{Hash, ProtocolVersion, Rule, Signer, Suite};
 
@@ -23,7 +23,9 @@ const FOUNDER: usize = 0;
 pub struct House {
     /// The first three are of the first asset. The first of each three is its asset's issuer.
     accounts: Vec<Account>,
-    holds: VecDeque<Pledge>,
+    pub(super) holds: VecDeque<Pledge>,
+    /// The members of their latest dispatches, each with its sender.
+    pub(super) sent: VecDeque<(AccountId, Item)>,
     terms: VecDeque<Terms>,
 }
 
@@ -62,7 +64,7 @@ impl House {
         }
     }
 
-    fn issuer_for(&self, account: AccountId) -> AccountId {
+    pub(super) fn issuer_for(&self, account: AccountId) -> AccountId {
         self.accounts[if self.account(account).asset.is_none() { 0 } else { 3 }].id
     }
 
@@ -89,8 +91,12 @@ impl Simulation {
                 accounts.push(Account { id, asset, kind, signer });
             }
         }
-        self.clients.house =
-            Some(House { accounts, holds: VecDeque::new(), terms: VecDeque::new() });
+        self.clients.house = Some(House {
+            accounts,
+            holds: VecDeque::new(),
+            sent: VecDeque::new(),
+            terms: VecDeque::new(),
+        });
         let goals = &mut self.agenda.goals;
         let raise = goals.iter().position(|goal| goal.reaches(ProtocolVersion::V5));
         for is_new in self.clients.rng.shuffled([false, true]) {
@@ -116,6 +122,7 @@ impl Simulation {
             14 if self.clients.rng.percent(40) => self.agree_on_a_cycle(&mut house),
             _ => {}
         }
+        self.tend_banks(&mut house);
         house.holds.truncate(REMEMBERED);
         house.terms.truncate(REMEMBERED / 2);
         self.clients.house = Some(house);
@@ -176,9 +183,14 @@ impl Simulation {
     }
 
     /// Its two accounts are mostly of one asset.
-    fn draw_pledge(&mut self, house: &House) -> Pledge {
+    pub(super) fn draw_pledge(&mut self, house: &House) -> Pledge {
+        self.draw_pledge_of(house, None)
+    }
+
+    pub(super) fn draw_pledge_of(&mut self, house: &House, sender: Option<AccountId>) -> Pledge {
         let rng = &mut self.clients.rng;
         let open = house.accounts.iter().filter(|it| self.judge.books.keys_of(&it.id).is_some());
+        let open = open.filter(|it| sender.is_none_or(|sender| it.id == sender));
         let (sender, may_cross) = (rng.choose(open).unwrap_or(&house.accounts[0]), rng.percent(5));
         let receivers = house.accounts.iter().filter(|it| may_cross || it.asset == sender.asset);
         let receiver = rng.choose(receivers).expect("the sender is one").id;
@@ -253,12 +265,12 @@ impl Simulation {
         );
     }
 
-    fn act(&mut self, house: &House, sender: AccountId, action: Action) {
+    pub(super) fn act(&mut self, house: &House, sender: AccountId, action: Action) {
         let order = self.order_of(house, sender, action);
         self.send_for(house, order);
     }
 
-    fn order_of(&mut self, house: &House, sender: AccountId, action: Action) -> Order {
+    pub(super) fn order_of(&mut self, house: &House, sender: AccountId, action: Action) -> Order {
         let is_dated =
             house.account(sender).kind == AccountKind::Dated && !action.is_always_lasting();
         let details =
@@ -270,7 +282,7 @@ impl Simulation {
         }
     }
 
-    fn send_for(&mut self, house: &House, order: Order) {
+    pub(super) fn send_for(&mut self, house: &House, order: Order) {
         self.judge.books.authorize(&order);
         let signer = &house.account(order.sender).signer;
         self.send_to_any(order.sign(self.judge.network(), signer));

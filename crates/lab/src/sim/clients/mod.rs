@@ -3,6 +3,7 @@
 //! They keep the one rule that protects a payer, on the last valid height, and are otherwise as
 //! awkward as can be: they put one payment in many bulks, also after it has its outcome.
 
+mod banks;
 mod gateway;
 mod holders;
 mod house;
@@ -57,6 +58,8 @@ pub struct Clients {
     gateway: Option<Gateway>,
     /// Whether a seeded run gets a clearing house. It takes no draw, so other runs stay as they are.
     pub wants_house: bool,
+    /// Whether that run is also raised to protocol version 7.
+    pub wants_banks: bool,
     pub house: Option<House>,
     waiting: Vec<Payment>,
     answered: Vec<Payment>,
@@ -94,6 +97,7 @@ impl Clients {
             treasury: None,
             gateway: None,
             wants_house: seed.0 % 4 == 3,
+            wants_banks: seed.0 % 8 == 7,
             house: None,
             waiting: Vec::new(),
             answered: Vec::new(),

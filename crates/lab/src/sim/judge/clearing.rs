@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use keyturn_chain::{
     AccountId, Action, Amount, AssetCode, AssetId, Details, Height, Order, Outcome, Pledge,
-    Reference, Suspension, Transfer, TransferId, encode,
+    Purpose, Reference, Suspension, Transfer, TransferId, Verdict as Answer, encode,
 };
 use keyturn_crypto::{Domain, Hash};
 use keyturn_governance::Governance;
@@ -36,6 +36,8 @@ struct OpenHold {
     pledge: Pledge,
     until: Height,
     terms: Option<Hash>,
+    deadline: Option<u64>,
+    is_interbank: bool,
 }
 
 impl Clearing {
@@ -44,7 +46,7 @@ impl Clearing {
     }
 }
 
-fn name_of(asset: AssetId, governance: &Governance) -> AssetName {
+pub fn name_of(asset: AssetId, governance: &Governance) -> AssetName {
     governance.asset_terms(asset).filter(|_| asset.0 > 0).map(|terms| terms.code)
 }
 
@@ -87,7 +89,23 @@ impl Books {
             let hold = self.clearing.holds.get(&(pledge.sender, pledge.reference)).cloned();
             hold.filter(|hold| hold.pledge == *pledge && height <= hold.until)
         };
-        match order.action {
+        // Version 7's orders stand for the earlier ones.
+        let action = match &order.action {
+            Action::Message(it) if let Purpose::Hold(amount) = it.purpose => {
+                let blocks = 512 * self.window_blocks as u32;
+                Action::Hold { receiver: it.receiver, amount, blocks, terms: None }
+            }
+            Action::End(end) if end.verdict == Answer::Accept => {
+                Action::Accept(end.pledge.clone().into())
+            }
+            Action::End(end) => Action::Decline(end.pledge.clone().into()),
+            other => other.clone(),
+        };
+        match action {
+            Action::Message(it) if it.purpose == Purpose::Tell => return Some(Outcome::Delivered),
+            Action::Amend(_) | Action::Publish(_) | Action::Lock { .. } => {
+                self.register(order, is_issuer).then_some(())?
+            }
             Action::Issue { amount } if is_issuer && self.may_receive(&sender, &sender, amount) => {
                 let supply = self.clearing.supplies[&asset].checked_add(amount.0)?;
                 self.clearing.supplies.insert(asset, supply);
@@ -115,17 +133,22 @@ impl Books {
                     details: order.details.clone(),
                 };
                 let (id, until) = (TransferId(id_of(order)), height + u64::from(blocks));
-                let hold = OpenHold { id, pledge, until, terms: terms.as_deref().copied() };
+                let (terms, deadline) =
+                    (terms.as_deref().copied(), self.interbank.beside(order).deadline);
+                let is_interbank = self.was_member(&sender) && self.was_member(&receiver);
+                let hold = OpenHold { id, pledge, until, terms, deadline, is_interbank };
                 self.clearing.holds.insert((sender, order.reference), hold);
                 *self.balance(&sender) -= amount.0;
                 return Some(Outcome::Held);
             }
             Action::Accept(ref pledge) => {
-                let bound = open(pledge)?.terms;
+                let OpenHold { terms: bound, deadline, .. } = open(pledge)?;
                 let may_accept =
                     if bound.is_some() { bound == terms } else { pledge.receiver == sender };
                 let is_stopped = self.clearing.stops(&pledge.sender, Suspension::Debits)
-                    || self.clearing.stops(&pledge.receiver, Suspension::Credits);
+                    || self.clearing.stops(&pledge.receiver, Suspension::Credits)
+                    || self.interbank.has_passed(deadline)
+                    || self.interbank.was_locked(&pledge.sender);
                 (may_accept && !is_stopped).then(|| self.end(pledge, pledge.receiver))?;
             }
             Action::Decline(ref pledge) if open(pledge)?.pledge.receiver == sender => {
@@ -174,9 +197,15 @@ impl Books {
         expiries: &[(Transfer, Outcome)],
     ) -> Verdict {
         let height = self.clearing.height;
+        let earliest_ms = self.interbank.earliest_ms;
+        let is_due = |hold: &OpenHold| {
+            hold.until == height || hold.deadline.is_some_and(|it| it < earliest_ms)
+        };
         for (Transfer { order, .. }, _) in expiries {
             let is_its = |hold: &&OpenHold| {
-                hold.until == height
+                is_due(hold)
+                    && (order.id().first_valid(self.window_blocks)..=order.last_valid)
+                        .contains(&height)
                     && order.action == Action::Expire(hold.pledge.clone().into())
                     && encode(&(order.sender, order.reference))
                         == [&[0; 32], &hold.id.0[16..]].concat()
@@ -190,8 +219,7 @@ impl Books {
             self.accounts.insert(new.terms().issuer, account);
             self.clearing.supplies.insert(Some(new.code), 0);
         }
-        let overdue =
-            self.clearing.holds.values().find(|hold| hold.until <= height).map(|it| &it.pledge);
+        let overdue = self.clearing.holds.values().find(|hold| is_due(hold)).map(|it| &it.pledge);
         require!(overdue.is_none(), Money, "{overdue:?} has not expired at {height}")
     }
 
@@ -209,6 +237,7 @@ impl Books {
             let kept = state.prove_hold(&hold.id).map(|proof| proof.hold);
             kept.is_some_and(|it| {
                 (&it.pledge, it.until, it.terms) == (&hold.pledge, hold.until, hold.terms)
+                    && (it.deadline, it.is_interbank) == (hold.deadline, hold.is_interbank)
             })
         };
         let are_kept = holds.len() == state.open_holds() as usize && holds.values().all(is_kept);

@@ -11,6 +11,7 @@ mod findings;
 mod handover;
 mod holders;
 mod inclusion;
+mod interbank;
 mod money;
 mod references;
 mod schemes;
@@ -108,7 +109,7 @@ impl Judge {
             state,
             index: MemoryIndex::default(),
             references: References::new(genesis, funds.iter().map(|(keys, _)| AccountId::of(keys))),
-            books: Books::new(funds.into_iter()),
+            books: Books::new(funds.into_iter(), genesis.window_blocks),
             sent: SentRecords::new(genesis.window_blocks),
             seats: SeatBook::default(),
             counts: Counts::default(),

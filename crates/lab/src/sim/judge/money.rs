@@ -5,20 +5,23 @@ use std::collections::BTreeMap;
 use hashbrown::{HashMap, HashSet};
 use keyturn_chain::control::AccountRules;
 use keyturn_chain::{
-    AccountId, Action, Amount, Body, Height, Order, Outcome, Reference, Suspension, Transfer,
-    TransferId,
+    AccountId, Action, Amount, Body, Height, Order, Outcome, Purpose, Reference, Suspension,
+    Transfer, TransferId,
 };
 use keyturn_crypto::{Keys, Owner, ProtocolVersion};
 use keyturn_ledger::State;
 
 use super::clearing::{AssetName, Clearing};
 use super::holders::is_small_enough;
+use super::interbank::Interbank;
 use super::schemes::Worth;
 use super::{Verdict, require};
 
 pub struct Books {
     pub(super) accounts: BTreeMap<AccountId, Account>,
     pub(super) clearing: Clearing,
+    pub(super) interbank: Interbank,
+    pub(super) window_blocks: u64,
     /// In the block that is being judged.
     worth: Worth,
     is_version_5: bool,
@@ -42,7 +45,7 @@ pub(super) struct Account {
 }
 
 impl Books {
-    pub fn new(funds: impl Iterator<Item = (Keys, Amount)>) -> Self {
+    pub fn new(funds: impl Iterator<Item = (Keys, Amount)>, window_blocks: u64) -> Self {
         let account = |(keys, Amount(balance))| {
             (AccountId::of(&keys), Account { balance, keys: keys.into(), asset: None })
         };
@@ -53,6 +56,8 @@ impl Books {
         Self {
             accounts,
             clearing,
+            interbank: Interbank::default(),
+            window_blocks,
             worth: Worth::default(),
             is_version_5: false,
             quotas_used,
@@ -96,23 +101,18 @@ impl Books {
             (before.height().next(), has_rules.then(|| before.governance().account_rules()));
         self.check_new_quotas(before)?;
         self.open_block(before);
+        self.interbank.open_block(before, body, signed);
         self.worth = Worth::of(before.governance());
         for (transfer, _) in body.ordered() {
             let Order { sender, reference, action, .. } = &transfer.order;
-            let is_frozen = self.keys_of(sender).is_some_and(|keys| self.worth.is_frozen(keys));
+            let is_frozen = self.keys_of(sender).is_some_and(|keys| self.worth.is_frozen(keys))
+                || self.interbank.was_locked(sender);
             let is_allowed = match action {
                 Action::Claim { keys, .. } => is_frozen && self.worth.strength(keys) > 0,
                 _ => !is_frozen,
             };
             require!(is_allowed, Money, "block {height} holds {reference}, against the freeze")?;
-            let is_debit = matches!(
-                action,
-                Action::Pay { .. }
-                    | Action::Open { .. }
-                    | Action::Redeem { .. }
-                    | Action::Hold { .. }
-            );
-            let is_stopped = is_debit && self.clearing.stops(sender, Suspension::Debits);
+            let is_stopped = self.is_stopped(&transfer.order);
             require!(!is_stopped, Money, "block {height} holds {reference}, against a suspension")?;
         }
         for (transfer, outcome) in body.ordered() {
@@ -141,6 +141,9 @@ impl Books {
                 self.enter_atomic(taken)?;
                 continue;
             }
+            if self.check_interbank(order, *outcome)? {
+                continue;
+            }
             let due = self
                 .clear(order, None)
                 .or_else(|| self.settle(order, rules).then_some(Outcome::Settled));
@@ -156,6 +159,19 @@ impl Books {
         })
     }
 
+    /// Whether the block that is being entered must drop `order`, since its sender's debits are stopped.
+    pub fn is_stopped(&self, order: &Order) -> bool {
+        let is_debit = match &order.action {
+            Action::Message(message) => message.purpose != Purpose::Tell,
+            Action::Pay { .. }
+            | Action::Open { .. }
+            | Action::Redeem { .. }
+            | Action::Hold { .. } => true,
+            _ => false,
+        };
+        is_debit && self.clearing.stops(&order.sender, Suspension::Debits)
+    }
+
     /// Whether the order goes through. Owners make only well-formed keys and true proofs.
     pub(super) fn settle(&mut self, order: &Order, rules: Option<&AccountRules>) -> bool {
         let sender = &self.accounts[&order.sender];
@@ -169,6 +185,10 @@ impl Books {
                 let settles = amount.0 <= sender.balance
                     && self.may_receive(&order.sender, &receiver, amount);
                 settles && self.pay(order.sender, receiver, amount)
+            }
+            Action::Message(it) if let Purpose::Pay(amount) = it.purpose => {
+                let action = Action::Pay { receiver: it.receiver, amount };
+                self.settle(&Order { action, ..order.clone() }, rules)
             }
             Action::Open { keys, amount, kind, asset } if *asset == sender.asset => {
                 let id = AccountId::in_asset(*asset, *kind, keys);
@@ -254,6 +274,7 @@ impl Books {
             let has_keys = account.is_some_and(|account| account.keys == *keys);
             require!(has_keys, Money, "{id} has other keys than its owner gave it")?;
         }
+        self.agree_on_registers(state)?;
         self.agree_on_clearing(state)
     }
 }

@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 
 use keyturn_chain::{
     AccountId, AccountKind, Action, Body, Genesis, Height, LastingLimits, LogSummary, Order,
-    Outcome, Payment, Reason, Transfer, Witness, Witnesses, encode,
+    Outcome, Reason, Transfer, Witness, Witnesses, encode,
 };
-use keyturn_crypto::Hash;
+use keyturn_crypto::{Domain, Hash};
 use keyturn_ledger::State;
 
+use super::interbank::Beside;
 use super::sent::id_of;
 use super::{Books, Verdict, require};
 
@@ -40,6 +41,7 @@ struct Allowance {
     latest_created: u64,
     per_block: u64,
     per_account: u32,
+    per_member: u32,
 }
 
 impl References {
@@ -97,41 +99,23 @@ impl References {
         }
         let block_ms = u64::from(before.governance().block_settings().block_ms);
         let LastingLimits { per_second, per_account } = before.governance().lasting_limits();
+        let per_block = (u64::from(per_second) * block_ms).div_ceil(1000);
         let mut allowance = Allowance {
             latest_created: before.time_ms().saturating_add(self.window_blocks * block_ms / 4),
-            per_block: (u64::from(per_second) * block_ms).div_ceil(1000),
+            per_block,
             per_account,
+            per_member: per_account.max((self.epoch_blocks / 2 * per_block) as u32),
         };
-        for (position, (Transfer { order, .. }, outcome)) in (0..).zip(body.ordered()) {
-            let (reference, objection) = (order.reference, self.objection(order, &allowance));
-            require!(
-                objection.is_none(),
-                ExactlyOnce,
-                "block {height} holds {reference}: {objection:?}"
-            )?;
-            let is_cancelled = *outcome == Outcome::Rejected(Reason::Cancelled);
-            require!(
-                is_cancelled == (order.action == Action::Cancel),
-                Money,
-                "{reference} is {outcome:?}"
-            )?;
-            let sender = self.accounts.get_mut(&order.sender).expect("the books know the sender");
-            if let Some(created) = order.details.created {
-                sender.dated.push((height, created));
-                continue;
+        for (position, (Transfer { order, .. }, outcome)) in (0..).zip(&body.transfers) {
+            if *outcome != Outcome::Expired {
+                self.enter_order((height, position), order, *outcome, (books, &mut allowance))?;
             }
-            (sender.logged, allowance.per_block) = (sender.logged + 1, allowance.per_block - 1);
-            let outcome: u8 = match outcome {
-                Outcome::Held => 255,
-                Outcome::Declined => 254,
-                other => encode(other).iter().sum(),
-            };
-            let leaf: (u8, u32, _, _, u32, _, _) =
-                (0, sender.number, reference, height, position, id_of(order), outcome);
-            self.append(Hash::raw(&encode(&leaf)));
+            if books.interbank.is_in_force {
+                self.enter_end((height, position), order, *outcome);
+            }
         }
         let has_room = body.ordered().len() < before.capacity().outcomes;
-        dropped_members(body, signed).filter(|_| has_room).try_for_each(|order| {
+        dropped_members(body, signed).filter(|_| has_room).try_for_each(|(order, beside)| {
             let used = books.outcome_of(&order.reference).and_then(|(used, _)| {
                 match order.details.created {
                     _ if used + self.window_blocks >= height => Some("held"),
@@ -139,7 +123,9 @@ impl References {
                     Some(_) => None,
                 }
             });
-            let why = used.or(self.objection(&order, &allowance));
+            let why = used.or(self.objection(&order, books, &allowance));
+            let why = why.or(books.is_stopped(&order).then_some("suspended"));
+            let why = why.or(books.is_sealed_amiss(&order, beside).then_some("stale key"));
             why.into_iter().for_each(|why| *self.dropped.entry(why).or_default() += 1);
             require!(
                 why.is_some(),
@@ -150,8 +136,65 @@ impl References {
         })
     }
 
+    fn enter_order(
+        &mut self,
+        (height, position): (Height, u32),
+        order: &Order,
+        outcome: Outcome,
+        (books, allowance): (&Books, &mut Allowance),
+    ) -> Verdict {
+        let (reference, objection) = (order.reference, self.objection(order, books, allowance));
+        require!(
+            objection.is_none(),
+            ExactlyOnce,
+            "block {height} holds {reference}: {objection:?}"
+        )?;
+        let is_cancelled = outcome == Outcome::Rejected(Reason::Cancelled);
+        require!(
+            is_cancelled == (order.action == Action::Cancel),
+            Money,
+            "{reference} is {outcome:?}"
+        )?;
+        if matches!(order.action, Action::End(_)) {
+            return Ok(());
+        }
+        let weight = books.interbank.beside(order).ciphertext_bytes.div_ceil(1024).max(1) as u32;
+        let sender = self.accounts.get_mut(&order.sender).expect("the books know the sender");
+        if let Some(created) = order.details.created {
+            sender.dated.push((height, created));
+            return Ok(());
+        }
+        (sender.logged, allowance.per_block) = (sender.logged + weight, allowance.per_block - 1);
+        let leaf: (u8, u32, _, _, u32, _, _) =
+            (0, sender.number, reference, height, position, id_of(order), byte_of(outcome));
+        self.append(Hash::raw(&encode(&leaf)));
+        Ok(())
+    }
+
+    /// Logs the end of a lasting hold, if `order` has brought one.
+    fn enter_end(&mut self, (height, position): (Height, u32), order: &Order, outcome: Outcome) {
+        let ended =
+            order.pledge(0).filter(|it| it.details.created.is_none() && !outcome.is_rejected());
+        let Some(pledge) = ended else { return };
+        let Hash(mut digest) = Hash::of(Domain::new("keyturn/1/end"), pledge);
+        let code = match &order.action {
+            Action::End(end) => encode(&end.verdict).split_off(1),
+            _ => Vec::new(),
+        };
+        digest[28..].fill(0);
+        digest[28..28 + code.len()].copy_from_slice(&code);
+        let number = self.accounts[&pledge.sender].number + (1 << 31);
+        let leaf = (0_u8, number, pledge.reference, height, position, digest, byte_of(outcome));
+        self.append(Hash::raw(&encode(&leaf)));
+    }
+
     /// Why a block must drop a member whose reference is free.
-    fn objection(&self, order: &Order, allowance: &Allowance) -> Option<&'static str> {
+    fn objection(
+        &self,
+        order: &Order,
+        books: &Books,
+        allowance: &Allowance,
+    ) -> Option<&'static str> {
         let sender = &self.accounts[&order.sender];
         let is_lasting = matches!(
             order.action,
@@ -160,12 +203,22 @@ impl References {
                 | Action::Issue { .. }
                 | Action::Redeem { .. }
                 | Action::Suspend { .. }
+                | Action::Message(_)
+                | Action::Amend(_)
+                | Action::Publish(_)
+                | Action::Lock { .. }
         );
+        let most = if books.was_member(&order.sender) {
+            allowance.per_member
+        } else {
+            allowance.per_account
+        };
         Some(match order.details.created {
+            _ if matches!(order.action, Action::End(_)) => return None,
             Some(_) if sender.floor.is_none() || is_lasting => "wrong kind",
             Some(_) if self.is_too_old(order) => "too old",
             Some(created) if created > allowance.latest_created => "ahead",
-            None if sender.logged >= allowance.per_account => "account's limit",
+            None if sender.logged >= most => "account's limit",
             None if allowance.per_block == 0 => "block's limit",
             _ => return None,
         })
@@ -219,13 +272,32 @@ fn node(left: Hash, right: Hash) -> Hash {
     Hash::raw(&encode(&(1_u8, left, right)))
 }
 
-/// The members of a body's bulks that have no outcome there.
-fn dropped_members<'a>(body: &'a Body, signed: &'a [Transfer]) -> impl Iterator<Item = Order> + 'a {
-    let witnesses = if let Witnesses::Kept(all) = &body.witnesses { &all[..] } else { &[] };
-    witnesses.iter().zip(signed).flat_map(|(witness, Transfer { order, .. })| {
-        let dropped = if let Witness::Bulk { dropped, .. } = witness { &dropped[..] } else { &[] };
-        dropped
-            .iter()
-            .map(|(_, payment)| Payment::order(payment.clone(), order.sender, order.last_valid))
+/// As an entry of the log has it.
+fn byte_of(outcome: Outcome) -> u8 {
+    match outcome {
+        Outcome::Held => 255,
+        Outcome::Declined => 254,
+        Outcome::Expired => 253,
+        Outcome::Delivered => 252,
+        other => encode(&other).iter().sum(),
+    }
+}
+
+pub fn witnesses(body: &Body) -> &[Witness] {
+    if let Witnesses::Kept(all) = &body.witnesses { all } else { &[] }
+}
+
+/// The members of a body's bulks that have no outcome there, with what was signed beside each.
+fn dropped_members<'a>(
+    body: &'a Body,
+    signed: &'a [Transfer],
+) -> impl Iterator<Item = (Order, Beside)> + 'a {
+    witnesses(body).iter().zip(signed).flat_map(|(witness, Transfer { order, .. })| {
+        let places = match witness {
+            Witness::Bulk { dropped, .. } => dropped.iter().map(|it| it.0 as usize).collect(),
+            Witness::Dispatch { dropped, .. } => dropped.iter().map(|it| it.0 as usize).collect(),
+            _ => Vec::new(),
+        };
+        places.into_iter().map(|place| (order.member(place), Beside::of(order, place)))
     })
 }
