@@ -3,6 +3,7 @@
 //! `scripts/fuzz` runs them under libFuzzer. The tests here run only their seeds.
 
 pub mod archives;
+pub mod interbank;
 pub mod iso20022;
 pub mod messages;
 pub mod proof_files;
@@ -16,8 +17,9 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 7] = [
+pub const TARGETS: [Target; 8] = [
     Target { name: "archives", check: archives::check, seeds: archives::seeds },
+    Target { name: "interbank", check: interbank::check, seeds: interbank::seeds },
     Target { name: "iso20022", check: iso20022::check, seeds: iso20022::seeds },
     Target { name: "messages", check: messages::check, seeds: messages::seeds },
     Target { name: "proof_files", check: proof_files::check, seeds: proof_files::seeds },
