@@ -40,6 +40,10 @@ pub const HOLD: &str = "/v1/holds/{id}";
 pub const HOLDS: &str = "/v1/holds";
 /// [`RegisterQuery`](crate::RegisterQuery) gives a [`RegisterRecord`](crate::RegisterRecord).
 pub const REGISTER: &str = "/v1/register";
+/// [`EnvelopeQuery`](crate::EnvelopeQuery) gives [`Envelopes`](crate::Envelopes), in binary.
+pub const ENVELOPES: &str = "/v1/accounts/{id}/envelopes";
+/// `POST` a `Vec<Fact>` for an optional [`FactProofs`](crate::FactProofs), both in binary.
+pub const FACTS: &str = "/v1/facts";
 /// [`Supply`](crate::Supply).
 pub const SUPPLY: &str = "/v1/supply";
 

@@ -3,14 +3,15 @@
 use keyturn_api::paths::{self, fill};
 use keyturn_api::{
     AccountRecord, AncestryQuery, AncestryRecord, BlockRecord, Commit, CommitQuery, ControlRecord,
-    ControlSubmission, Encoded, FollowQuery, HandoverDiffs, HandoverQuery, Handovers, Health,
-    JointProgress, LogProofs, NextCommittee, Progress, ScheduleReport, SentPage, SentQuery,
-    StatementQuery, StatementRecord, Status, Supply, TransferRecord, Validators,
+    ControlSubmission, Encoded, EnvelopeQuery, Envelopes, FactProofs, FollowQuery, HandoverDiffs,
+    HandoverQuery, Handovers, Health, JointProgress, LogProofs, NextCommittee, Progress,
+    ScheduleReport, SentPage, SentQuery, StatementQuery, StatementRecord, Status, Supply,
+    TransferRecord, Validators,
 };
 use keyturn_chain::control::Control;
 use keyturn_chain::{
-    AccountId, Evidence, Genesis, Handover, Height, Reference, StatementPage, Transfer, TransferId,
-    encode,
+    AccountId, Evidence, Fact, Genesis, Handover, Height, Reference, StatementPage, Transfer,
+    TransferId, encode,
 };
 
 use crate::{Frames, Node, Result};
@@ -100,6 +101,16 @@ impl Node {
         references: &[Reference],
     ) -> Result<Option<LogProofs>> {
         self.post_binary(&fill(paths::LOG_ENTRIES, sender), encode(references)).await
+    }
+
+    /// The log's entries for up to 1,024 `facts`, unverified. `None` means that it has none of them.
+    pub async fn facts(&self, facts: &[Fact]) -> Result<Option<FactProofs>> {
+        self.post_binary(paths::FACTS, encode(facts)).await
+    }
+
+    /// The sealed messages that `account` has sent or received at `height`, unverified.
+    pub async fn envelopes(&self, account: AccountId, height: Height) -> Result<Envelopes> {
+        self.get_long_binary(&fill(paths::ENVELOPES, account), &EnvelopeQuery { height }).await
     }
 
     pub async fn account(&self, id: AccountId) -> Result<AccountRecord> {

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::merkle::{self, Frontier};
 use keyturn_chain::{
-    AccountId, Body, Height, Inclusion, LogEntry, LogKey, LogProof, LogSummary, Order, Place,
-    Reference, Transfer,
+    AccountId, Body, Fact, Height, LogEntry, LogKey, LogProof, LogSummary, Order, Place, Reference,
+    Transfer,
 };
 use keyturn_crypto::{Hash, Rule};
 
@@ -35,16 +35,19 @@ impl State {
         Some(LogKey { sender: self.accounts.number(sender)?, reference: *reference })
     }
 
+    /// The key under which the log would have `fact`. `None` if its sender has no account.
+    pub fn key_of_fact(&self, fact: &Fact) -> Option<LogKey> {
+        match fact {
+            Fact::Order(order) => self.log_key(&order.sender, &order.reference),
+            Fact::End(pledge) => Some(self.log_key(&pledge.sender, &pledge.reference)?.of_end()),
+        }
+    }
+
     /// The proof of the entry at `index`, given its `path` in this state's log. `None` if this state has
     /// no such sender.
     pub fn prove_logged(&self, entry: LogEntry, index: u64, path: Vec<Hash>) -> Option<LogProof> {
         let id = self.accounts.records.get(entry.key.sender)?.posting.account;
         Some(LogProof { entry, index, path, sender: self.prove_account(&id)? })
-    }
-
-    /// As [`Self::prove_logged`], but with no account's record, and also for the end of a hold.
-    pub fn include_logged(&self, entry: LogEntry, index: u64, path: Vec<Hash>) -> Inclusion {
-        Inclusion { entry, index, path, state: self.summary }
     }
 
     /// What an earlier block added to the log, so that the log can be rebuilt from bodies. Only the

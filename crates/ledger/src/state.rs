@@ -115,6 +115,10 @@ impl State {
         self.summary.height
     }
 
+    pub fn summary(&self) -> &StateSummary {
+        &self.summary
+    }
+
     pub fn root(&self) -> Hash {
         self.summary.root()
     }

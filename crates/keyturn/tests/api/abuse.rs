@@ -239,6 +239,9 @@ async fn no_route_lets_a_client_that_reads_nothing_take_memory_or_shut_others_ou
             Some(_) => client.post(url).header("content-type", BINARY).body(match &route[..] {
                 paths::TRANSFERS => encode(&&transfers[..MAX_TRANSFERS]),
                 paths::LOG_ENTRIES => encode(&vec![order.reference; MAX_TRANSFERS]),
+                paths::FACTS => {
+                    encode(&vec![keyturn_chain::Fact::Order(order.clone()); MAX_TRANSFERS])
+                }
                 _ => encode(&vec![order.sender; 256]),
             }),
             None => client.get(url),

@@ -9,6 +9,7 @@ mod deploy;
 mod floods;
 mod followers;
 mod harness;
+mod interbank;
 mod lagging;
 mod monitoring;
 mod page;

@@ -73,9 +73,8 @@ async fn every_described_route_answers_as_described() {
     let spans = [(paths::RUNS, 0), (paths::CERTIFICATES, tip.0), (paths::BODIES, 1)];
     let spans = spans.map(|(path, from)| format!("{path}?from={from}&to={from}"));
     let others = [paths::GENESIS_SNAPSHOT, paths::COMMITS, paths::METRICS, paths::PAGE];
-    for path in
-        others.map(String::from).into_iter().chain(spans).chain([fill(paths::FOLLOW, sender)])
-    {
+    let of_sender = [fill(paths::FOLLOW, sender), fill(paths::ENVELOPES, sender) + "?height=1"];
+    for path in others.map(String::from).into_iter().chain(spans).chain(of_sender) {
         let response = net.http.get(net.url(0, &path)).send().await.unwrap();
         let media_type = response.headers()["content-type"].to_str().unwrap().split(';').next();
         let route = response.url().path().replace(&sender.to_string(), "{id}");

@@ -8,8 +8,8 @@ use keyturn_chain::control::{Change, Parameter};
 use keyturn_chain::merkle::{self, Levels};
 use keyturn_chain::{
     Action, Amount, Annex, Body, Capsule, Details, Dispatch, End, Entry, EnvelopeProof, Fact,
-    Genesis, Header, Item, Life, LogFact, Memo, Message, Order, Part, Pledge, Purpose, ReasonCode,
-    Reference, Role, Round, Transfer, Verdict, decode, encode,
+    Genesis, Header, Inclusion, Item, Life, LogFact, Memo, Message, Order, Part, Pledge, Purpose,
+    ReasonCode, Reference, Role, Round, Transfer, Verdict, decode, encode,
 };
 use keyturn_crypto::{Hash, ProtocolVersion};
 use keyturn_ledger::Admissibility::{Fit, Refused, Repeat};
@@ -94,7 +94,8 @@ impl Bank {
         let (index, fact) =
             self.log.iter().enumerate().find_map(|(at, it)| Some((at, fact.as_in(it)?)))?;
         let path = Levels::new(merkle::leaves(&self.log)).path(index);
-        let inclusion = self.state.include_logged(self.log[index], index as u64, path);
+        let (entry, state) = (self.log[index], *self.state.summary());
+        let inclusion = Inclusion { entry, index: index as u64, path, state };
         let proved: LogFact =
             decode(&encode(&LogFact { header: self.tip()?.clone(), inclusion, fact })).unwrap();
         proved.check().unwrap();

@@ -9,10 +9,10 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
-use keyturn_api::{ApiError, ErrorCode, LogProofs};
+use keyturn_api::{ApiError, ErrorCode, FactProofs, LogProofs};
 use keyturn_archive::index::Key;
-use keyturn_chain::{AccountId, Body, Height, Order, Outcome, Reference};
-use keyturn_protocol::wiring::admission::prove_uses;
+use keyturn_chain::{AccountId, Body, Fact, Height, Order, Outcome, Reference};
+use keyturn_protocol::wiring::admission::{prove_facts, prove_uses};
 use keyturn_storage::{ChainReader, Proofs};
 use keyturn_store::ChainStore;
 
@@ -126,6 +126,15 @@ impl Reader {
         let ledger = self.shared.handle.ledger.clone();
         self.slowly(Effort(references.len()), move |store| {
             Ok(prove_uses((&ledger, &*store.references()), &sender, &references))
+        })
+        .await?
+    }
+
+    /// As [`prove_facts`].
+    pub async fn prove_facts(&self, facts: Arc<[Fact]>) -> Result<Option<FactProofs>, ApiError> {
+        let ledger = self.shared.handle.ledger.clone();
+        self.slowly(Effort(facts.len()), move |store| {
+            Ok(prove_facts((&ledger, &*store.references()), &facts))
         })
         .await?
     }

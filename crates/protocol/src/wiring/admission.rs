@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use keyturn_api::{ApiError, ErrorCode, LogInclusion, LogProofs, STRANDED};
-use keyturn_chain::{AccountId, LogKey, Reference};
+use keyturn_api::{ApiError, ErrorCode, FactProofs, LogInclusion, LogProofs, STRANDED};
+use keyturn_chain::merkle::Frontier;
+use keyturn_chain::{AccountId, Fact, Header, LogEntry, LogKey, Reference};
 use keyturn_ledger::{Admissibility, Bundle};
 use keyturn_mempool::admission::{
     Admission, Census, Check, Lookups, Output, Reply, RequestId, Ticket, catching_up,
@@ -61,16 +62,43 @@ pub fn prove_uses(
     })?;
     let Some((header, sender, tree)) = known else { return Ok(None) };
     let keys = references.iter().map(|&reference| LogKey { sender: sender.position, reference });
-    let uses = log.find(&Vec::from_iter(keys)).ok().filter(|it| it.through >= header.height);
+    let inclusions = include(log, (&header, &tree), (0..).zip(keys).collect(), |_, _| true)?;
+    Ok((!inclusions.is_empty()).then_some(LogProofs { header, sender, inclusions }))
+}
+
+/// As [`prove_uses`], for those of `facts` that the log records. It shows no entry that fits none.
+pub fn prove_facts(
+    (ledger, log): (&Shared, &dyn ReferenceLog),
+    facts: &[Fact],
+) -> Result<Option<FactProofs>, ApiError> {
+    let known = look_at(ledger, |Applied { state, header, .. }| {
+        let keys = (0..).zip(facts).filter_map(|(at, fact)| Some((at, state.key_of_fact(fact)?)));
+        Some((header.clone()?, *state.summary(), state.log()?.frontier.clone(), keys.collect()))
+    })?;
+    let Some((header, state, tree, keys)) = known else { return Ok(None) };
+    let fits = |at: u32, entry: &LogEntry| facts[at as usize].as_in(entry).is_some();
+    let inclusions = include(log, (&header, &tree), keys, fits)?;
+    Ok((!inclusions.is_empty()).then_some(FactProofs { header, state, inclusions }))
+}
+
+/// The entries under `keys` that are `wanted`, in the log as the block of `header` left it. Each key
+/// and each entry comes with its place in a request.
+fn include(
+    log: &dyn ReferenceLog,
+    (header, tree): (&Header, &Frontier),
+    keys: Vec<(u32, LogKey)>,
+    wanted: impl Fn(u32, &LogEntry) -> bool,
+) -> Result<Vec<(u32, LogInclusion)>, ApiError> {
+    let (places, keys): (Vec<_>, Vec<_>) = keys.into_iter().unzip();
+    let uses = log.find(&keys).ok().filter(|it| it.through >= header.height);
     let mut inclusions = Vec::new();
-    for (at, found) in (0..).zip(uses.ok_or_else(lacks_references)?.entries) {
-        let Some((index, entry)) = found.filter(|(index, _)| *index < tree.size()) else {
-            continue;
-        };
-        let path = log.path(index, &tree).map_err(|_| lacks_references())?;
+    for (at, found) in places.into_iter().zip(uses.ok_or_else(lacks_references)?.entries) {
+        let found = found.filter(|(index, entry)| *index < tree.size() && wanted(at, entry));
+        let Some((index, entry)) = found else { continue };
+        let path = log.path(index, tree).map_err(|_| lacks_references())?;
         inclusions.push((at, LogInclusion { entry, index, path }));
     }
-    Ok((!inclusions.is_empty()).then_some(LogProofs { header, sender, inclusions }))
+    Ok(inclusions)
 }
 
 /// What a shell carries for admission: to a request's client, or to the replica.

@@ -7,6 +7,7 @@ mod commits;
 mod follow;
 mod governance;
 mod handovers;
+mod interbank;
 mod log;
 mod node;
 mod register;
@@ -67,6 +68,8 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(accounts::hold))
         .routes(routes!(accounts::holds))
         .routes(routes!(register::register))
+        .routes(routes!(interbank::envelopes))
+        .routes(routes!(interbank::facts))
         .routes(routes!(statement::statement))
         .routes(routes!(follow::follow))
         .routes(routes!(sent::sent))

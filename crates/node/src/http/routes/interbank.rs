@@ -1,0 +1,71 @@
+//! The ciphertexts of messages, and what the log has of orders and holds.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use keyturn_api::limits::MAX_REFERENCES;
+use keyturn_api::{BINARY, EnvelopeQuery, Envelopes, paths};
+use keyturn_chain::{AccountId, Action, Envelope, EnvelopeProof, Fact, decode, encode};
+use keyturn_store::ChainStore;
+
+use super::transfers::require_at_most;
+use crate::http::App;
+use crate::http::extract::{Answer, HeldBlocks, Path, Payload, Query, malformed, typed};
+use crate::reader::{Effort, Reader};
+
+/// What became of up to 1,024 lasting orders and holds, proved from the log with no account's record.
+///
+/// The answer leaves out those that the log lacks, and nothing proves that it lacks them.
+#[utoipa::path(
+    post, path = paths::FACTS, tag = "transfers",
+    request_body(content(("application/octet-stream"))),
+    responses((status = OK, content(("application/octet-stream")))),
+)]
+pub async fn facts(State(app): State<Arc<App>>, blocks: HeldBlocks, payload: Payload) -> Answer {
+    let facts: Arc<[Fact]> = decode::<Vec<_>>(&payload.bytes).map_err(malformed)?.into();
+    require_at_most(MAX_REFERENCES, "facts", facts.len())?;
+    let search = async |reader: Reader| {
+        let searched = reader.tip()?;
+        let proofs = reader.prove_facts(facts.clone()).await?;
+        let has_all = proofs.as_ref().map_or(0, |it| it.inclusions.len()) == facts.len();
+        // Leaving one out is a "not found", which must reflect every block committed by now.
+        if has_all || app.await_present().await? <= searched {
+            return Ok(proofs);
+        }
+        Ok(reader.prove_facts(facts).await?)
+    };
+    Ok(typed(BINARY, encode(&blocks.find(search).await?)))
+}
+
+/// The sealed messages that an account has sent or received in one block, with their proofs.
+#[utoipa::path(
+    get, path = paths::ENVELOPES, tag = "accounts",
+    params(("id" = String, Path, description = "The account's id."), EnvelopeQuery),
+    responses((status = OK, content(("application/octet-stream")))),
+)]
+pub async fn envelopes(
+    Path(account): Path<AccountId>,
+    Query(EnvelopeQuery { height }): Query<EnvelopeQuery>,
+    State(app): State<Arc<App>>,
+    blocks: HeldBlocks,
+) -> Answer {
+    let reader = blocks.up_to(height).await?;
+    app.await_block(height).await;
+    reader.require_committed("messages", height)?;
+    let block = reader.block(height).await?;
+    let effort = Effort(block.body.enclosures.envelopes.len());
+    let prove = move |_: &ChainStore| {
+        // All letters of an envelope have one sender and one receiver.
+        let is_party = |envelope: &Envelope| {
+            let first =
+                envelope.letters.first().and_then(|it| block.body.transfers.get(it.0 as usize));
+            first.is_some_and(|(transfer, _)| {
+                transfer.order.sender == account
+                    || matches!(&transfer.order.action, Action::Message(it) if it.receiver == account)
+            })
+        };
+        let proofs = EnvelopeProof::in_body(&block.body, block.contents, is_party);
+        Ok(typed(BINARY, encode(&Envelopes { header: block.header.clone(), proofs })))
+    };
+    Ok(reader.slowly(effort, prove).await?)
+}
