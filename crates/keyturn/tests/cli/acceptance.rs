@@ -79,8 +79,11 @@ fn key_files_that_go_after_the_cut_off_postpone_the_switch_until_they_are_put_ba
     postponed_because(&net, "declined");
     let show =
         sandbox.command("keyturn").args(["schedule", "show", "--node", api(&net, 0)]).output();
+    let show = String::from_utf8(show.unwrap().stdout).unwrap();
+    assert!(show.contains("because validators declined"), "{show}");
     assert!(
-        String::from_utf8(show.unwrap().stdout).unwrap().contains("because validators declined")
+        show.lines().any(|it| it.starts_with("  declined") && it.contains("operator-3")),
+        "{show}"
     );
     wait_blocks(&net, 0, 5);
     assert_eq!(get(&net, 0, "/v1/status")["suite"], "ed25519");

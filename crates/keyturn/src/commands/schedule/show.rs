@@ -29,7 +29,8 @@ pub async fn report(node: &Node) -> Result<Report> {
     let blocks = view.parameters.as_ref().map_or(genesis.first_block_settings(), |set| set.blocks);
     let classical = Exposure::with_a_holder(&supply, |suite| suite.strength() == 0);
     let mut text = String::new();
-    Shown { view, block_ms: blocks.block_ms, classical: &classical, supply: &supply }
+    let declined = &report.declined;
+    Shown { view, declined, block_ms: blocks.block_ms, classical: &classical, supply: &supply }
         .write(&mut text, &report.eras)?;
     let mut fields = serde_json::to_value(&report)?;
     if has_line_break(&fields) {
@@ -70,6 +71,8 @@ pub fn subject(view: &GovernanceView, id: ProposalId) -> (String, String) {
 
 struct Shown<'a> {
     view: &'a GovernanceView,
+    /// Those whose declines have postponed the pending proposal.
+    declined: &'a [ValidatorId],
     block_ms: u32,
     classical: &'a Exposure,
     supply: &'a Supply,
@@ -146,6 +149,9 @@ impl Shown<'_> {
         }
         if let Some(why) = &pending.postponed_because {
             writeln!(out, "  postponed   {} time(s); last because {why}", pending.postponements)?;
+        }
+        if !self.declined.is_empty() {
+            writeln!(out, "  declined    {}", operators(view, self.declined))?;
         }
         self.write_catch(out, terms)?;
         write_not_ready(out, &pending.not_ready)
