@@ -495,6 +495,11 @@ def test_it_shares_a_file_of_terms_with_the_command_line(network, client, bank, 
     drawn = network.run("terms", "draw", csv, "--name", "DAY", "--settler", b, "--out", out)
     file = TermsFile.load(out, network.genesis)
     assert file.digest.hex() == drawn["digest"]
+    for field in ('"settler"', '"amount"'):
+        with pytest.raises(Invalid, match="unknown field 'until'"):
+            TermsFile.from_text(
+                out.read_text().replace(field, f'"until": 1, {field}'), network.genesis
+            )
     assert (file.to_text(), TermsFile.from_text(file.to_text(), network.genesis)) == (
         out.read_text(),
         file,
