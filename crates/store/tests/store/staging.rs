@@ -52,6 +52,28 @@ fn staging_changes_no_stored_byte_whichever_body_commits() {
 }
 
 #[test]
+fn a_body_is_held_while_its_write_goes_on_and_a_read_or_a_sync_waits_for_that() {
+    let (chain, data) = (Chain::new(12), on_disk());
+    let mut store = chain.open(data.path());
+    chain.commit(&mut store, 7);
+    let bodies = Vec::from_iter((8..=12).map(|height| (Height(height), large(height, 0))));
+    for (height, body) in &bodies {
+        store.stage_body(*height, body.clone()).unwrap();
+        chain.append(&mut store, height.0);
+        store.put_body(*height, body).unwrap();
+        assert_eq!(store.extent().bodies_end, height.next());
+        // The next body's staging waits for the others, also where a new file starts.
+        if height.0 == 8 {
+            assert!(store.clone().body(*height).unwrap().as_ref() == Some(body));
+        }
+    }
+    std::thread::spawn(store.syncer()).join().unwrap().unwrap();
+    drop(store);
+    let store = chain.open(data.path());
+    assert!(bodies.iter().all(|(at, body)| store.body(*at).unwrap().as_ref() == Some(body)));
+}
+
+#[test]
 fn a_body_that_was_only_staged_is_neither_held_nor_taken_for_damage_after_a_restart() {
     for height in [5, 10] {
         let (chain, data) = (Chain::new(12), on_disk());
