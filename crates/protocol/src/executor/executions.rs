@@ -142,7 +142,7 @@ impl Executions {
             (Work::Speculate { round, batches }, Readiness::Verified) => {
                 // The proposal then only brings the proposer's clock, unless it has come first.
                 if self.find(round, names(&batches)).is_none() {
-                    let execution = self.run(state, round, 0, &batches);
+                    let execution = self.run(state, round, now.wall_ms, &batches);
                     self.keep(execution);
                 }
                 out(Done::Speculated { height, round });

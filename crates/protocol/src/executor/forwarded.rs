@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keyturn_chain::control::{Control, Dropped, Ruling};
 use keyturn_chain::{AccountId, Genesis, Height, Transfer};
-use keyturn_ledger::{Admissibility, Bundle, Refusal, State, cost};
+use keyturn_ledger::{Admissibility, Admitting, Bundle, Refusal, State, cost};
 use keyturn_mempool::admission::{Census, OpeningRation};
 use keyturn_storage::ReferenceLog;
 
@@ -14,8 +14,8 @@ use super::key_changes::KeyChanges;
 use super::pre_verifier::MANY_FORGERIES;
 use crate::{Done, Peer};
 
-/// How long a proposal may have to wait behind these checks, if the transfers are genuine. All of a
-/// slice is verified together, which halves the cost of each signature.
+/// How long a core is busy with these checks at a time, if the transfers are genuine. All of a slice is
+/// verified together, which halves the cost of each signature.
 const SLICE: Duration = Duration::from_millis(8);
 /// One peer's part of a slice. Its forgeries take seven times as long.
 const PEER_SLICE: Duration = Duration::from_millis(2);
@@ -28,6 +28,8 @@ const LOGGED_REPEAT: Duration = Duration::from_micros(50);
 pub(super) struct Forwarded {
     /// Long orders are public and stay validly signed, so anyone could fill a lane with old ones.
     log: Arc<dyn ReferenceLog>,
+    /// Each core may have one slice, so a peer's forgeries cost no core much more than their allowance.
+    idle_cores: usize,
     window_blocks: u64,
     max_block_bytes: usize,
     /// They take turns, so a long one holds up no other.
@@ -42,7 +44,42 @@ pub(super) struct Forwarded {
     openings: OpeningRation,
 }
 
+/// Forwarded transfers that have passed the gate, for any thread to verify.
+#[derive(Debug)]
+pub struct PassedSlice {
+    /// That of the state whose gate they have passed.
+    height: Height,
+    turns: Vec<Parcel>,
+    admitting: Admitting,
+    log: Arc<dyn ReferenceLog>,
+}
+
+#[derive(Debug)]
+pub struct VerifiedPasses {
+    height: Height,
+    turns: Vec<Parcel>,
+    /// One for each member of each transfer.
+    answers: Vec<Admissibility>,
+}
+
+impl PassedSlice {
+    pub(super) fn run(self) -> VerifiedPasses {
+        let Self { height, turns, mut admitting, log } = self;
+        // While the index lags, the lane carries old repeats too, and execution drops them.
+        if let Some(answer) = admitting.query().and_then(|query| log.answer(query)) {
+            admitting.take_answer(answer);
+        }
+        let answers = admitting.verify_members(transfers_of(&turns));
+        VerifiedPasses { height, turns, answers }
+    }
+}
+
+fn transfers_of(turns: &[Parcel]) -> impl Iterator<Item = &Transfer> {
+    turns.iter().flat_map(|turn| &turn.rest.transfers)
+}
+
 /// What is left of one forwarded bundle.
+#[derive(Debug)]
 struct Parcel {
     from: Peer,
     rest: Bundle,
@@ -70,9 +107,10 @@ impl Parcel {
 }
 
 impl Forwarded {
-    pub fn new(genesis: &Genesis, log: Arc<dyn ReferenceLog>) -> Self {
+    pub fn new(genesis: &Genesis, cores: usize, log: Arc<dyn ReferenceLog>) -> Self {
         Self {
             log,
+            idle_cores: cores,
             window_blocks: genesis.window_blocks,
             max_block_bytes: genesis.max_block_bytes as usize,
             waiting: VecDeque::new(),
@@ -84,17 +122,20 @@ impl Forwarded {
         }
     }
 
-    /// Queues a bundle, if there is room. Its sender offers again what is lost.
     pub fn push(&mut self, from: Peer, bundle: Bundle) {
+        self.queue(Parcel::new(from, bundle, false));
+    }
+
+    /// Only if there is room. Its sender offers again what is lost.
+    fn queue(&mut self, parcel: Parcel) {
         if self.waiting_bytes < self.max_block_bytes / 2 {
-            let parcel = Parcel::new(from, bundle, false);
             self.waiting_bytes += parcel.bytes;
             self.waiting.push_back(parcel);
         }
     }
 
     pub fn has_work(&self) -> bool {
-        !self.waiting.is_empty()
+        !self.waiting.is_empty() && self.idle_cores > 0
     }
 
     /// Gives every peer a new allowance, and what came early its second try.
@@ -105,26 +146,30 @@ impl Forwarded {
         self.waiting_bytes += std::mem::take(&mut self.early_bytes);
     }
 
-    /// Checks the next slice, and tells what of it the open height would accept, if anything.
-    pub fn check_some(
+    /// The next slice, if there is work and a core for it. [`Self::on_verified`] must get its outcome.
+    pub fn next_slice(&mut self, state: Option<&State>) -> Option<PassedSlice> {
+        let Some(state) = state else {
+            (self.waiting, self.waiting_bytes) = Default::default();
+            return None;
+        };
+        let turns = self.has_work().then(|| self.take_turns())?;
+        self.idle_cores -= 1;
+        let admitting = state.admit_many(transfers_of(&turns));
+        Some(PassedSlice { height: state.height(), turns, admitting, log: self.log.clone() })
+    }
+
+    /// Tells what of a slice the open height would accept, if anything.
+    pub fn on_verified(
         &mut self,
+        VerifiedPasses { height, turns, answers }: VerifiedPasses,
         state: Option<&State>,
         key_changes: &KeyChanges,
         out: &mut dyn FnMut(Done),
     ) {
-        let Some(state) = state else {
-            (self.waiting, self.waiting_bytes) = Default::default();
-            return;
-        };
-        let (turns, mut fit) = (self.take_turns(), Bundle::default());
-        let transfers = || turns.iter().flat_map(|turn| &turn.rest.transfers);
-        let mut admitting = state.admit_many(transfers());
-        // While the index lags, the lane carries old repeats too, and execution drops them.
-        if let Some(answer) = admitting.query().and_then(|query| self.log.answer(query)) {
-            admitting.take_answer(answer);
-        }
-        let mut answers = admitting.verify_members(transfers()).into_iter();
-        let released = state.height().back(self.window_blocks);
+        self.idle_cores += 1;
+        let Some(state) = state else { return };
+        let (mut answers, mut fit) = (answers.into_iter(), Bundle::default());
+        let released = height.back(self.window_blocks);
         for Parcel { from, rest, is_last_try, .. } in turns {
             let spent = self.spent.entry((from, is_last_try)).or_default();
             let was_suspect = spent.suspicion(from, key_changes).is_some();
@@ -137,8 +182,14 @@ impl Forwarded {
             if let Some(suspicion) = spent.suspicion(from, key_changes).filter(|_| !was_suspect) {
                 out(suspicion);
             }
-            if !is_last_try {
-                self.keep_for_next_height(from, early);
+            match is_last_try {
+                false if height == state.height() => self.keep_for_next_height(from, early),
+                // The next height has come while they were being verified.
+                false if !early.is_empty() => {
+                    let bundle = Bundle { controls: Vec::new(), transfers: early };
+                    self.queue(Parcel::new(from, bundle, true));
+                }
+                _ => {}
             }
         }
         self.openings.observe(Census::of(state));

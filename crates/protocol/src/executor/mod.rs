@@ -30,7 +30,7 @@ pub use chain::Syncing;
 use chain::{Chain, Landing};
 use executions::{Executions, Unexecuted, Work};
 use fetch::Fetcher;
-use forwarded::Forwarded;
+use forwarded::{Forwarded, VerifiedPasses};
 use interface::Failure;
 pub use interface::{Applied, Committed, Input, Now, Output, Reached, Settings, Shared, Stop};
 pub use job::Job;
@@ -92,7 +92,7 @@ impl Executor {
             applied_state,
             executions: Executions::new(genesis, settings.workers.get(), log.clone()),
             deferred: None,
-            forwarded: Forwarded::new(genesis, log),
+            forwarded: Forwarded::new(genesis, settings.workers.get(), log),
             fetcher: Fetcher::new(genesis, &settings, &chain)?,
             reporter: Reporter::default(),
             announced: None,
@@ -171,6 +171,7 @@ impl Executor {
                         slice,
                     );
                 }
+                Input::Verified(VerifiedSlice::Passes(passes)) => self.take_passes(passes, out),
                 Input::Stored => {}
                 Input::Keys(keyring) => self.settings.keyring = keyring,
             }
@@ -182,6 +183,7 @@ impl Executor {
         self.announce(&[], false, out)?;
         self.announce_certificate(out)?;
         self.work_a_slice(now, &mut |done| out(Output::Done(done)));
+        self.check_passes(out);
         self.hand_out_slices(out);
         if let Some((height, body)) = self.executions.valid_body.take_if(|_| self.storing.is_none())
         {
@@ -215,7 +217,7 @@ impl Executor {
         }
     }
 
-    /// What consensus waits for goes first. Passed transfers are few, and a tick may be near.
+    /// What consensus waits for goes first.
     fn work_a_slice(&mut self, now: Now, out: &mut dyn FnMut(Done)) {
         if let Some(height) = self.executions.working_at() {
             match self.applied_state.open(height) {
@@ -229,9 +231,23 @@ impl Executor {
             pre_verifier.verify_pending(state.as_deref());
             pre_verifier.report(out);
         }
-        if self.forwarded.has_work() {
-            self.forwarded.check_some(state.as_deref(), &pre_verifier.key_changes, out);
+    }
+
+    /// A lone core gains nothing from another thread, where they would wait behind a batch's slice.
+    fn check_passes(&mut self, out: &mut dyn FnMut(Output)) {
+        let mut next = || self.forwarded.next_slice(self.applied_state.state().as_deref());
+        if self.settings.workers.get() > 1 {
+            std::iter::from_fn(next).for_each(|it| out(Output::Verify(Slice::Passes(it.into()))));
+        } else if let Some(slice) = next() {
+            self.take_passes(slice.run(), out);
         }
+    }
+
+    fn take_passes(&mut self, passes: VerifiedPasses, out: &mut dyn FnMut(Output)) {
+        let (state, changes) =
+            (self.applied_state.state(), &self.executions.pre_verifier.key_changes);
+        self.forwarded
+            .on_verified(passes, state.as_deref(), changes, &mut |it| out(Output::Done(it)));
     }
 
     fn queue(&mut self, height: Height, work: Work, out: &mut dyn FnMut(Output)) {

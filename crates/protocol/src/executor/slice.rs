@@ -7,17 +7,20 @@ use keyturn_ledger::{Answer, Query, Verdicts, Verifying};
 use keyturn_storage::ReferenceLog;
 
 use super::fetch::{BodySlice, HashedSlice};
+use super::forwarded::{PassedSlice, VerifiedPasses};
 
 /// Slices may run side by side and end in any order. No execution or commit waits behind one.
 #[derive(Debug)]
 pub enum Slice {
     Transfers(TransferSlice),
+    Passes(Box<PassedSlice>),
     Body(BodySlice),
 }
 
 #[derive(Debug)]
 pub enum VerifiedSlice {
     Transfers(VerifiedTransfers),
+    Passes(VerifiedPasses),
     Body(Box<HashedSlice>),
 }
 
@@ -27,6 +30,7 @@ impl Slice {
     pub fn rank(&self) -> impl Ord + use<> {
         match self {
             Self::Transfers(it) => (it.need, it.queries.is_empty(), it.number),
+            Self::Passes(_) => (Need::Passed, true, 0),
             Self::Body(it) => (Need::History, true, it.number),
         }
     }
@@ -34,6 +38,7 @@ impl Slice {
     pub fn run(self) -> VerifiedSlice {
         match self {
             Self::Transfers(slice) => VerifiedSlice::Transfers(slice.run()),
+            Self::Passes(slice) => VerifiedSlice::Passes(slice.run()),
             Self::Body(slice) => VerifiedSlice::Body(slice.run().into()),
         }
     }
@@ -55,6 +60,8 @@ pub struct TransferSlice {
 pub(super) enum Need {
     /// A draft or a vote waits for it.
     Now,
+    /// A tick of this node's lane may be near.
+    Passed,
     /// A block will probably name its batches.
     Ahead,
     /// It is a committed block's.

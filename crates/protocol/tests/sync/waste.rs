@@ -6,7 +6,7 @@ use keyturn_chain::control::{Author, Request};
 use keyturn_chain::{Height, Order, Reference, Round, Transfer, ValidatorId, decode};
 use keyturn_crypto::{Scheme, Signer, Suite};
 use keyturn_ledger::{Batch, Bundle};
-use keyturn_protocol::executor::Input;
+use keyturn_protocol::executor::{Input, Settings};
 use keyturn_protocol::{BatchRef, Block, Done, Peer, Task, Verdict};
 
 use crate::network::{Network, secret, settings};
@@ -289,4 +289,40 @@ fn a_lane_gets_little_more_into_a_block_than_is_of_use() {
     let candidates = [expired(8000), expired(8001)];
     // The lane that takes fewer places goes first.
     assert_eq!(network.build(&candidates).batches, BatchRef::list(&candidates[..1]));
+}
+
+/// A node of three cores, with the network's chain.
+fn with_several_cores(network: &Network) -> Node {
+    let settings = Settings { workers: 3.try_into().unwrap(), ..settings() };
+    Node::start(&network.genesis, network.node.disk.backup(), settings)
+}
+
+#[test]
+fn with_several_cores_the_verifier_checks_what_peers_forward() {
+    let mut network = Network::new();
+    let mut node = with_several_cores(&network);
+    let fit = Vec::from_iter((0..2000).map(|_| network.transfer()));
+    assert_eq!(carried(node.handle(vec![Input::Task(forward(&fit))]).unwrap()), []);
+    assert_eq!(node.verified.len(), 3);
+    assert_eq!(carried(work_off(&mut node, forward(&[]))).len(), fit.len());
+
+    let forged = forged_transfers(&mut network, 2000);
+    let dones = work_off(&mut node, forward(&[&forged.transfers[..], &fit].concat()));
+    assert!(accuses(&dones));
+    assert_eq!(carried(dones), []);
+}
+
+#[test]
+fn what_is_being_verified_as_its_keys_come_is_carried_at_once() {
+    let mut network = Network::new();
+    let mut node = with_several_cores(&network);
+    let rekey = Rekey::new(&mut network);
+    node.handle(vec![Input::Task(forward(&rekey.after[..100]))]).unwrap();
+    let under_way = std::mem::take(&mut node.verified);
+    node.perform(network.decide(rekey.batch.clone()));
+    node.verified.extend(under_way);
+
+    let dones = work_off(&mut node, forward(&[]));
+    assert!(!accuses(&dones));
+    assert_eq!(carried(dones), rekey.after[..100]);
 }
