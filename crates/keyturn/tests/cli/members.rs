@@ -173,7 +173,7 @@ fn a_lock_stops_a_thief_who_has_changed_the_keys_and_the_owner_gets_a_new_messag
     activation(&sandbox, &net, id);
     sandbox.ok("account claim bank --grant-keys grants.csv");
     assert_ne!(sandbox.ok("member key --from bank")["message_key"], stolen_key);
-    sandbox.ok("transfer --from bank --to test:1 --amount 50");
+    sandbox.ok("transfer --from bank --to test:1 --amount 50 --reference b");
 }
 
 #[test]
@@ -194,7 +194,7 @@ fn version_6_has_no_register_and_a_raise_brings_it() {
     assert_eq!(fence(), 4);
     sandbox.ok("account lock bank --from test:0");
     sandbox.ok("account unlock bank --from test:0");
-    sandbox.ok("transfer --from bank --to test:1 --amount 1");
+    sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference b");
     let api = &net.network.validators[0].api;
     sandbox.ok(&format!("audit --depth transfers --genesis net/genesis.json --node {api}"));
 }
