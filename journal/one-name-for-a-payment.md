@@ -35,6 +35,32 @@ A spelling in quotes needs no present index from protocol version 6 on, since re
 
 The index also has the references that the account has received, so that a look-up calls none of those `unpaid`. Release 0.4.1's lacks them, so the new one has another directory. It starts from the old one only if nodes have pruned the statement.
 
+## Speed
+
+`scripts/bench-names.py --seconds 10` offered 10,000 payments a second to one gateway, each pacs.008 with one transaction. Four validators, the gateway and the callers shared eight cores of a busy machine. These are single runs, and each cell has the median and the p99 in seconds.
+
+| Reference | Directly | `--upgraded --slow-node` | `--upgraded --proxy` |
+|---|---|---|---|
+| JSON, a UUID | 0.39, 0.60 | 0.38, 0.63 | 0.37, 0.66 |
+| JSON, `inv/…` | 0.39, 0.59 | 0.37, 0.58 | 0.40, 0.62 |
+| JSON, `BIC/TXID` | 0.38, 0.59 | 0.38, 0.58 | 0.53, 0.75 |
+| pacs.008 with a UETR | 0.39, 0.59 | 0.41, 0.61 | 1.64, 1.89 |
+| pacs.008 with none | 0.98, 1.18 | 1.11, 1.32 | 1.37, 1.81 |
+
+Every payment settled, and the proxy refused nothing. Why messages wait longer behind the proxy was not traced.
+
+The last row did not hold at first. A gateway takes 20,000 open transactions, so it refuses some once they wait 2 s.
+
+| Step | Paid of those offered | Median | Cores |
+|---|---|---|---|
+| The index alone | 82% | 1.80 | 4.8 |
+| A message of up to 8 KiB is read, planned and answered on its own thread. Three hand-overs took a quarter of the processor | 87% | 4.05 | 2.7 |
+| Messages share the read of their asset's terms, where each had queued for one lock | 75% | 2.11 | 2.3 |
+| The index is brought up to date while the claim is under way, and the content takes fewer allocations | 100% | 0.98 | 3.7 |
+
+The machine's load differed between these runs, and the last also had newer nodes, so they show no step's gain exactly. We first blamed the lock, and then the processor.
+At 8,000 a second half the cores were idle and all was paid in two blocks. Above that, the read after each claim probably made its transaction miss the next block.
+
 ## The commitment
 
 | For the memo | Verdict |

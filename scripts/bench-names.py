@@ -10,7 +10,9 @@ import asyncio
 import json
 import os
 import re
+import signal
 import subprocess
+import sys
 import time
 import urllib.request
 import uuid
@@ -233,6 +235,7 @@ def main() -> None:
     parser.add_argument("--proxy", action="store_true", help="reach one node, through nginx")
     parser.add_argument("--base-port", type=int, default=7600, help="it takes 100 ports")
     args = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     with TemporaryDirectory() as scratch, ExitStack() as stack:
         os.chdir(scratch)
         os.environ.update(XDG_STATE_HOME=scratch, KEYTURN_NETWORK="net/network.json")

@@ -1,6 +1,7 @@
 //! A bank's gateway: it pays from one account for callers that speak plain HTTP, and answers only
 //! with what it has verified. No repeat of a request rests on anything that it keeps (journal/gateway.md).
 
+mod asset_terms;
 pub mod cursor;
 mod log;
 mod messaging;

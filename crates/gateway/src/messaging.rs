@@ -2,27 +2,20 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Result, bail};
 use keyturn_chain::{AccountId, AssetId, AssetTerms, Height};
 use keyturn_client::Light;
 use keyturn_iso20022::{Currency, Directory};
 use keyturn_payments::csv::table::{self, Columns};
-use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep_until};
 
+use crate::asset_terms::KnownTerms;
 use crate::refusal::{Answer, Refusal};
 use crate::{Secret, in_time};
 
-/// The least time between two reads of the asset's terms, since a proxy limits the rate of requests.
-const TERMS_PERIOD: Duration = Duration::from_millis(25);
-
 pub struct Messaging {
     pub(crate) secret: Secret,
-    asset: AssetId,
-    /// What the last read of the asset's terms gave, and when it began.
-    terms: Mutex<(Answer<Option<AssetTerms>>, Instant)>,
+    terms: Arc<KnownTerms>,
     /// The currency that the operator has named.
     given: Option<String>,
     pub(crate) directory: Arc<Directory>,
@@ -41,35 +34,14 @@ impl Messaging {
         }
         Ok(Self {
             secret,
-            asset,
-            terms: Mutex::new((Ok(terms), Instant::now())),
+            terms: KnownTerms::new(asset, terms),
             given: given.map(str::to_owned),
             directory: directory.map(read).transpose()?.unwrap_or_default().into(),
         })
     }
 
     pub(crate) async fn currency(&self, light: &Light) -> Answer<Currency> {
-        self.currency_of(self.terms(light).await?)
-    }
-
-    /// An asset's code and decimals never change, but the first asset can get them at any block. Until
-    /// it has, each call takes a read that began after it. Calls that wait together share one.
-    async fn terms(&self, light: &Light) -> Answer<Option<AssetTerms>> {
-        let asked = Instant::now();
-        let terms = in_time(async {
-            let mut known = self.terms.lock().await;
-            if !matches!(known.0, Ok(Some(_))) && known.1 <= asked {
-                sleep_until(known.1 + TERMS_PERIOD).await;
-                let began = Instant::now();
-                let read = async {
-                    light.quick_tip().await?;
-                    Ok(light.asset_terms(self.asset).await?)
-                };
-                *known = (read.await, began);
-            }
-            known.0.clone()
-        });
-        terms.await
+        self.currency_of(self.terms.get(light).await?)
     }
 
     /// As [`Self::currency`], for what has happened up to the verified `height`. It works in a halt.
@@ -79,8 +51,7 @@ impl Messaging {
         id: AccountId,
         height: Height,
     ) -> Answer<Currency> {
-        let known = self.terms.try_lock().ok().and_then(|it| *it.0.as_ref().ok()?);
-        self.currency_of(match known {
+        self.currency_of(match self.terms.known() {
             None => in_time(async { Ok(light.terms_since(id, height).await?) }).await?,
             known => known,
         })

@@ -1,9 +1,10 @@
 //! One pass over the XML of a pacs.008, which keeps the fields that decide a payment, and notes any
 //! element that it does not know.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Display;
 
+use keyturn_names::normal_agent;
 use quick_xml::escape::resolve_xml_entity;
 use quick_xml::events::{BytesRef, BytesStart, Event};
 use quick_xml::name::ResolveResult;
@@ -43,7 +44,7 @@ pub(crate) struct Fields {
     pub has_debtor: bool,
     pub has_creditor: bool,
     /// The ids of the agents that may have sent it.
-    pub senders: BTreeSet<String>,
+    pub senders: Vec<String>,
     pub content: Content,
 }
 
@@ -303,12 +304,16 @@ impl Scanner {
                 (_, kept) => kept?,
             }
         }
-        if let Place::InPart { part, .. } = self.place
-            && let Some(path) = self.path.get(part + 1..)
-        {
+        if let Place::InPart { part, .. } = self.place {
             let fields = self.parts.last_mut().expect("one is open");
-            let text = self.writer.close(path, &mut fields.content);
-            fields.senders.extend(elements::may_name_sender(path).then_some(text));
+            match self.path.get(part + 1..) {
+                Some(path) => {
+                    let id = elements::may_name_sender(path).then(|| self.writer.last_text());
+                    fields.senders.extend(id.map(normal_agent));
+                    self.writer.close(path);
+                }
+                None => fields.content = self.writer.finish(),
+            }
         }
         self.path.truncate(self.path.rfind('/').expect("the reader matches each end tag"));
         self.depth -= 1;

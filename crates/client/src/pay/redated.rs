@@ -38,7 +38,7 @@ impl Tally<'_> {
         // The chain refuses a reference that was used lately, but not another spelling of it.
         let has_bic = |text: &ReferenceText| text.transaction().is_some_and(|it| it.has_bic());
         let has_others = self.payments.texts.iter().any(|it| has_bic(&it.0));
-        let currency = if has_others { Currency::Present } else { Currency::Recent };
+        let currency = if has_others { Currency::present() } else { Currency::Recent };
         let doubtful = self.doubtful(self.open_places().collect(), currency).await?;
         if doubtful.places.is_empty() {
             return Ok(());
@@ -58,7 +58,7 @@ impl Tally<'_> {
         places: Vec<usize>,
         on_result: &mut impl FnMut(usize, &Paid),
     ) -> Result<()> {
-        let doubtful = self.doubtful(places.clone(), Currency::Present).await?;
+        let doubtful = self.doubtful(places.clone(), Currency::present()).await?;
         self.refuse_doubtful(doubtful, on_result).await;
         places.into_iter().for_each(|it| self.note(it, Paid::Refused(Error::TooOld), on_result));
         Ok(())

@@ -3,6 +3,7 @@
 
 use itertools::Itertools;
 use keyturn_chain::{Height, Reference};
+use tokio::time::Instant;
 
 use super::Paid;
 use super::tally::Tally;
@@ -17,6 +18,8 @@ use crate::{Dating, Error, ReferenceText, Result};
 pub(super) struct Logged {
     /// Those that an earlier release can pay under at any moment.
     pub live: Vec<(Reference, u32)>,
+    /// When the last of the payments with such spellings was asked for.
+    pub asked: Option<Instant>,
     /// Those in quotes, which no release pays under from protocol version 6 on.
     pub quoted: Vec<(Reference, u32)>,
 }
@@ -41,7 +44,7 @@ impl Tally<'_> {
     /// index spares the request, and all bulks share the reads that keep that up to date.
     pub async fn look_up_spellings(
         &mut self,
-        Logged { live, quoted }: &Logged,
+        Logged { live, asked, quoted }: &Logged,
         on_result: &mut impl FnMut(usize, &Paid),
     ) -> Result<()> {
         let mut sought = [live.as_slice(), quoted].concat();
@@ -49,7 +52,8 @@ impl Tally<'_> {
         let Some(state) = self.state.as_ref().filter(|_| !sought.is_empty()) else { return Ok(()) };
         let currency = match self.light.end_of_quoted_orders() {
             Some(end) if live.is_empty() => Currency::Through(end),
-            _ => Currency::Present,
+            Some(_) => asked.map_or_else(Currency::present, Currency::At),
+            None => Currency::present(),
         };
         let references = Vec::from_iter(sought.iter().map(|it| it.0));
         let index = self.light.index_of(state);

@@ -80,7 +80,7 @@ impl App {
                 None => self.light().hold(record.id).await?,
             })
         };
-        Ok(match self.queued_read(read).await? {
+        Ok(match self.queued_read(Box::pin(read)).await? {
             (_, HoldState::Ended(end)) => Record { outcome: end.outcome, ..record },
             (_, HoldState::Open { .. }) => record,
         })

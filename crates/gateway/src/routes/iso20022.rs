@@ -2,10 +2,10 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::extract::State;
-use futures_util::future::join_all;
+use futures_util::future::{OptionFuture, join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::ZonedDateTime;
 use keyturn_api::limits::COMMIT_TIMEOUT;
@@ -16,7 +16,7 @@ use keyturn_iso20022::{Currency, Ending, Instruction, MAX_BYTES, Message, Proved
 use keyturn_names::Claim;
 use keyturn_payments::period::now_ms;
 use keyturn_serve::extract::{Payload, typed};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::pay::conflict;
 use crate::refusal::{Answer, Refusal};
@@ -32,6 +32,9 @@ const QUICK_WAVE: Duration = Duration::from_secs(2);
 /// Lets a payment's own time limit come first, which counts it as in doubt.
 const GRACE: Duration = Duration::from_secs(1);
 
+/// A message up to this size takes less time to read or answer than to hand to another thread.
+const SHORT_BYTES: usize = 8 << 10;
+
 /// The first outcome under a transaction's own reference, or under another spelling of its name.
 type Known = (Reference, Record);
 /// A message's transactions, and the outcome of each.
@@ -46,23 +49,52 @@ type Open<'a> = (&'a mut Instruction, &'a mut Option<Known>);
     (status = CONFLICT, body = ErrorBody, description = "The payment `first` has the reference of a transaction, and may be that one. The others may be paid."),
 ))]
 pub async fn transfer(State(app): State<Arc<App>>, body: Payload<MAX_BYTES>) -> Answer {
-    app.gateway.messaging.require_directory()?;
-    let (message, _room) = app.parse(body).await?;
-    let secret = app.gateway.messaging.secret.get().await?;
-    if !app.light().has_log_now().await? {
+    let messaging = &app.gateway.messaging;
+    messaging.require_directory()?;
+    let size = if body.bytes.len() <= SHORT_BYTES { Size::Short } else { Size::Long };
+    let (message, _room) = app.parse(body, size).await?;
+    let request = Request { message: message.into(), size, secret: messaging.secret.get().await? };
+    if !app.light().has_log() && !Box::pin(app.light().has_log_now()).await? {
         return Err(Refusal::new(501, "not_configured", "ISO 20022 needs protocol version 5"));
     }
-    let message = Arc::new(message);
-    let ended = match app.gateway.messaging.currency(app.light()).await {
-        Ok(currency) => app.settle(&message, secret, currency).await?,
-        Err(refusal) => app.past_outcomes(&message, secret).await.ok().flatten().ok_or(refusal)?,
+    let ended = match messaging.currency(app.light()).await {
+        Ok(currency) => app.settle(&request, currency).await?,
+        Err(refusal) => {
+            Box::pin(app.past_outcomes(&request)).await.ok().flatten().ok_or(refusal)?
+        }
     };
     let marked = app.marked(&ended).await?;
     let statuses = stream::iter(ended.0.into_iter().zip(ended.1).zip(marked))
         .map(|((instruction, first), is_marked)| app.status(instruction, first, is_marked))
         .buffered(RECEIPTS_AT_ONCE);
-    let statuses: Vec<_> = statuses.try_collect().await?;
-    off_thread(move || Ok(typed(XML, message.report(&statuses, rand::random(), now_ms())))).await
+    let (statuses, message): (Vec<_>, _) = (statuses.try_collect().await?, request.message);
+    size.run(move || Ok(typed(XML, message.report(&statuses, rand::random(), now_ms())))).await
+}
+
+/// A message, and what its plan needs.
+struct Request {
+    message: Arc<Message>,
+    size: Size,
+    secret: Arc<MemberSecret>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Size {
+    Short,
+    Long,
+}
+
+impl Size {
+    /// Does `work` on a message of this size.
+    async fn run<T: Send + 'static>(
+        self,
+        work: impl FnOnce() -> Answer<T> + Send + 'static,
+    ) -> Answer<T> {
+        match self {
+            Self::Short => work(),
+            Self::Long => off_thread(work).await,
+        }
+    }
 }
 
 /// Reading or writing a long document would hold up the payments on this thread.
@@ -78,11 +110,16 @@ fn proved(Record { id, height, outcome }: Record) -> Proved {
 
 impl App {
     /// The message, and what it counts for toward the limits for as long as its transactions wait.
-    async fn parse(&self, body: Payload<MAX_BYTES>) -> Answer<(Message, impl Send + use<>)> {
-        let (turn, room) = (self.parsed.clone().acquire_owned().await, self.transactions.clone());
+    async fn parse(
+        &self,
+        body: Payload<MAX_BYTES>,
+        size: Size,
+    ) -> Answer<(Message, impl Send + use<>)> {
+        let turn = (size == Size::Long).then(|| self.parsed.clone().acquire_owned());
+        let (turn, room) = (OptionFuture::from(turn).await, self.transactions.clone());
         let (directory, account) =
             (self.gateway.messaging.directory.clone(), self.teller().account());
-        off_thread(move || {
+        size.run(move || {
             let _turn = turn;
             let message = Message::parse(&body.bytes).map_err(Refusal::malformed)?;
             let message = message.checked_against(&directory, &account);
@@ -92,48 +129,35 @@ impl App {
         .await
     }
 
-    async fn plan(
-        &self,
-        message: &Arc<Message>,
-        secret: Arc<MemberSecret>,
-        currency: Currency,
-    ) -> Answer<Vec<Instruction>> {
+    async fn plan(&self, request: &Request, currency: Currency) -> Answer<Vec<Instruction>> {
         let (directory, account) =
             (self.gateway.messaging.directory.clone(), self.teller().account());
-        let (message, first_version) = (message.clone(), self.light().genesis().version);
-        off_thread(move || {
+        let (message, secret) = (request.message.clone(), request.secret.clone());
+        let first_version = self.light().genesis().version;
+        let plan = move || {
             let (secret, currency, directory, now) =
                 (&*secret, &currency, &*directory, ZonedDateTime::now());
             let scheme = Scheme { account, secret, currency, directory, now, first_version };
             scheme.plan(&message).map_err(Refusal::malformed)
-        })
-        .await
+        };
+        request.size.run(plan).await
     }
 
     /// Gives each transaction an outcome, unless it has one.
-    async fn settle(
-        &self,
-        message: &Arc<Message>,
-        secret: Arc<MemberSecret>,
-        currency: Currency,
-    ) -> Answer<Ended> {
-        let mut plan = self.plan(message, secret, currency).await?;
-        let known = self.known_outcomes(message, &plan).await?;
+    async fn settle(&self, request: &Request, currency: Currency) -> Answer<Ended> {
+        let mut plan = self.plan(request, currency).await?;
+        let known = self.known_outcomes(&request.message, &plan).await?;
         let outcomes = timeout(COMMIT_TIMEOUT + GRACE, self.outcomes(&mut plan, known)).await;
         Ok((plan, outcomes.map_err(|_| Refusal::undecided())??))
     }
 
     /// `None` unless the log has an outcome for each transaction. It sends nothing, and so needs only the
     /// currency as it was at those outcomes, which a halted chain still proves.
-    async fn past_outcomes(
-        &self,
-        message: &Arc<Message>,
-        secret: Arc<MemberSecret>,
-    ) -> Answer<Option<Ended>> {
+    async fn past_outcomes(&self, request: &Request) -> Answer<Option<Ended>> {
         let (light, account) = (self.light(), self.teller().account());
         let currency_since = |height| self.gateway.messaging.currency_since(light, account, height);
         let currency = currency_since(light.height()).await?;
-        let plan = self.plan(message, secret, currency.clone()).await?;
+        let plan = self.plan(request, currency.clone()).await?;
         let Some(known) = Option::<Vec<_>>::from_iter(self.ask_log(&plan).await?) else {
             return Ok(None);
         };
@@ -207,7 +231,7 @@ impl App {
         if references.is_empty() {
             return Ok(());
         }
-        match in_time(async { Ok(names.taken_among(&references).await?) }).await? {
+        match in_time(async { Ok(Box::pin(names.taken_among(&references)).await?) }).await? {
             Some(reference) => Err(self.refusal(Error::Redated { reference, created: None })),
             None => Ok(()),
         }
@@ -236,11 +260,15 @@ impl App {
         plan: &mut [Instruction],
         mut known: Vec<Option<Known>>,
     ) -> Answer<Vec<Known>> {
+        let came = Instant::now();
         while known.contains(&None) {
             let open = plan.iter_mut().zip(&mut known).filter(|(_, known)| known.is_none());
             let (mut cancelled, mut paid): (Vec<_>, Vec<_>) =
                 open.partition(|(it, _)| it.claim.is_none() && it.action == Action::Cancel);
-            let ends = tokio::join!(self.send_all(&mut paid), self.send_in_waves(&mut cancelled));
+            let ends = tokio::join!(
+                self.send_all(&mut paid, came),
+                self.send_in_waves(&mut cancelled, came)
+            );
             ends.0.and(ends.1)?;
         }
         Ok(known.into_iter().flatten().collect())
@@ -248,13 +276,13 @@ impl App {
 
     /// Each cancellation takes a signature, so with slow keys a request may end before all are signed.
     /// The waves that it has sent then stay done.
-    async fn send_in_waves(&self, mut rest: &mut [Open<'_>]) -> Answer<()> {
+    async fn send_in_waves(&self, mut rest: &mut [Open<'_>], came: Instant) -> Answer<()> {
         let mut size = FIRST_WAVE;
         while let Some(wave) =
             rest.split_off_mut(..size.min(rest.len())).filter(|it| !it.is_empty())
         {
             let start = Instant::now();
-            self.send_all(wave).await?;
+            self.send_all(wave, came).await?;
             if start.elapsed() < QUICK_WAVE + 2 * self.light().block_time() {
                 size *= 4;
             }
@@ -263,8 +291,9 @@ impl App {
     }
 
     /// Sends each one's next order. It stays open if it needs another after that.
-    async fn send_all(&self, open: &mut [Open<'_>]) -> Answer<()> {
-        let sends = Vec::from_iter(open.iter().map(|(instruction, _)| self.send(instruction)));
+    async fn send_all(&self, open: &mut [Open<'_>], came: Instant) -> Answer<()> {
+        let sends =
+            Vec::from_iter(open.iter().map(|(instruction, _)| self.send(instruction, came)));
         let mut outrun = Vec::new();
         for (paid, (instruction, known)) in join_all(sends).await.into_iter().zip(open) {
             match (paid?, instruction.claim.take()) {
@@ -292,17 +321,16 @@ impl App {
         Ok(())
     }
 
-    async fn send(&self, instruction: &Instruction) -> Answer<Paid> {
+    async fn send(&self, instruction: &Instruction, came: Instant) -> Answer<Paid> {
         let (Instruction { text, spellings, action, details, .. }, teller) =
             (instruction, self.teller());
-        if let Some(Claim { reference, memo }) = instruction.claim.clone() {
-            let action = Claim::action(teller.account());
-            let claiming = teller.pay_lasting(reference, action.clone(), memo);
-            return self.pay((reference, &action), claiming).await;
+        if let Some(claim) = instruction.claim.clone() {
+            let order = (claim.reference, &Claim::action(teller.account()));
+            return self.pay(order, teller.claim(claim)).await;
         }
         let (order, memo) = ((instruction.reference, action), details.memo.clone());
         let (action, deadline) = (action.clone(), instruction.deadline());
-        let transaction = Transaction { text, spellings, action, memo, deadline };
+        let transaction = Transaction { text, spellings, action, memo, deadline, came };
         self.pay(order, teller.pay_transaction(transaction)).await
     }
 
@@ -326,7 +354,8 @@ impl App {
         let ending = match instruction.ending(self.teller().account(), proved) {
             Some(ending) => ending,
             None => {
-                let receipt = self.read(async { Ok(self.light().receipt_of(&first).await?) });
+                let receipt =
+                    self.read(async { Ok(Box::pin(self.light().receipt_of(&first)).await?) });
                 Ending::Other(proved, Some(receipt.await?.transfer.order.into()))
             }
         };

@@ -34,11 +34,17 @@ const MAX_OPEN: usize = 64;
 /// How new an index must be for a search.
 #[derive(Clone, Copy)]
 pub(crate) enum Currency {
-    /// It has every block that was committed before the search began.
-    Present,
+    /// It has every block that was committed before this time.
+    At(Instant),
     /// It may miss the last quarter of a window, in which the chain itself refuses a dated reference.
     Recent,
     Through(Height),
+}
+
+impl Currency {
+    pub fn present() -> Self {
+        Self::At(Instant::now())
+    }
 }
 
 /// Tells whether a dated account has already paid under a reference with another `created`.
@@ -257,17 +263,18 @@ impl UsedNames {
         currency: Currency,
     ) -> Result<(Bookmark, HashSet<Fingerprint>)> {
         let window = u32::try_from(self.light.genesis().window_blocks).unwrap_or(u32::MAX);
-        let (asked, height) = (Instant::now(), self.light.height());
-        let (slack, oldest) = match currency {
-            Currency::Present => (Some(Duration::ZERO), Height::GENESIS),
+        let (now, height) = (Instant::now(), self.light.height());
+        let (since, oldest) = match currency {
+            Currency::At(time) => (Some(time), Height::GENESIS),
             Currency::Recent => {
-                (Some(self.light.block_time() * (window / 4)), height.back((window / 4).into()))
+                let slack = self.light.block_time() * (window / 4);
+                (now.checked_sub(slack), height.back((window / 4).into()))
             }
             // A committee is known one block before it starts.
             Currency::Through(end) => (None, end.min(height)),
         };
         let current_mark = |known: &Known| {
-            let is_new = |at: Instant| slack.is_none_or(|slack| at + slack >= asked);
+            let is_new = |at: Instant| Some(at) >= since;
             known.mark.filter(|it| it.through >= oldest && known.current_at.is_some_and(is_new))
         };
         let (mark, mut found, stored) = loop {
@@ -303,7 +310,7 @@ impl UsedNames {
     /// Reads the statement up to the newest block, and gives that height.
     pub async fn catch_up(&self) -> Result<Height> {
         // Payments may wait behind this reading, once it is built.
-        let currency = if self.is_built() { Currency::Present } else { Currency::Recent };
+        let currency = if self.is_built() { Currency::present() } else { Currency::Recent };
         let turn = self.shared.reading.lock().await;
         let read = self.read_on(currency).await;
         drop(turn);

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use keyturn_chain::Reference;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::{Error, Paid, Payment, ReferenceText, Result};
 
@@ -33,6 +34,8 @@ pub(super) struct Job {
     /// Whether it may share an atomic bulk, which another member can make fail.
     pub may_join: bool,
     pub deadline: Option<u64>,
+    /// Whether a transaction follows it.
+    pub is_claim: bool,
 }
 
 /// What a payment's name says beside its reference.
@@ -43,6 +46,8 @@ pub(super) struct Naming {
     /// Those of them that spell a transaction's name, and the one in quotes. The log may have these.
     pub spellings: Vec<Reference>,
     pub quoted: Option<Reference>,
+    /// An order under one of those spellings is found if it had its outcome by this time.
+    pub asked: Option<Instant>,
     /// Its text, if that is special.
     pub text: Option<ReferenceText>,
     /// Whether only its own reference can give it an outcome.
@@ -57,6 +62,7 @@ impl Job {
             is_lasting: false,
             may_join: false,
             deadline: None,
+            is_claim: false,
         }
     }
 }
@@ -128,12 +134,14 @@ impl Calls {
             result,
             Ok(Paid::Refused(Error::Misspelt { .. } | Error::Respelt { .. } | Error::Claimed))
         );
-        let name = calls
-            .iter()
-            .find(|it| refused && it.job.payment == *payment)
-            .map(|it| it.job.name.clone());
-        let is_same =
-            |job: &Job| job.payment == *payment && name.as_ref().is_none_or(|it| *it == job.name);
+        let sent = calls.iter().find(|it| refused && it.job.payment == *payment);
+        let name = sent.map(|it| (it.job.name.text.clone(), it.job.name.is_transaction));
+        let is_same = |job: &Job| {
+            let is_named = |(text, is_transaction): &(_, _)| {
+                (text, is_transaction) == (&job.name.text, &job.name.is_transaction)
+            };
+            job.payment == *payment && name.as_ref().is_none_or(is_named)
+        };
         for Call { number, reply, .. } in calls.extract_if(.., |call| is_same(&call.job)) {
             let is_wanted = !reply.is_closed();
             self.answers.insert(number, Box::new((reply, result.clone())));

@@ -16,7 +16,7 @@ use super::calls::{Calls, Counts, Job, Naming};
 use super::pace::Pace;
 use crate::fate::Proof;
 use crate::log::Sender;
-use crate::past::Sieve;
+use crate::past::{Currency, Sieve};
 use crate::pay::logged::require_fit;
 use crate::pay::spellings::Logged;
 use crate::pay::tally::{Grouping, Tally, Unused};
@@ -66,6 +66,8 @@ impl Names {
         let mut all = Self::default();
         for (name, place) in names.into_iter().zip(0..) {
             all.former.extend(name.former.into_iter().map(|it| (it, place)));
+            all.logged.asked =
+                all.logged.asked.max(name.asked.filter(|_| !name.spellings.is_empty()));
             all.logged.live.extend(name.spellings.into_iter().map(|it| (it, place)));
             all.logged.quoted.extend(name.quoted.map(|it| (it, place)));
             all.texts.extend(name.text.map(|it| (it, place)));
@@ -266,7 +268,16 @@ impl Desk {
             Action::Accept(pledge) => job.may_join && holds.insert(pledge.name()),
             _ => false,
         }));
+        // The transactions then find the index new enough, and make the block after their claims.
+        let index = sender.as_ref().filter(|_| jobs.iter().any(|job| job.is_claim));
+        let index = index.map(|sender| light.index_of(sender));
+        let renew = async {
+            if let Some(index) = index {
+                drop(Box::pin(index.lasting_among(&[], Currency::present())).await);
+            }
+        };
         tokio::join!(
+            renew,
             self.see_through(joined, sender.clone(), Grouping::Joined, is_fit),
             self.see_through(jobs, sender, Grouping::Bulks, is_fit),
             self.see_through(unusual, None, Grouping::Bulks, is_fit),

@@ -14,8 +14,10 @@ use keyturn_api::ErrorCode;
 use keyturn_chain::{
     AccountId, AccountKind, Action, Details, Hold, Memo, Outcome, Reason, Reference,
 };
+use keyturn_names::Claim;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 pub use self::calls::Counts;
 use self::calls::{Job, Naming};
@@ -46,6 +48,8 @@ pub struct Transaction<'a> {
     pub memo: Memo,
     /// In milliseconds since 1970.
     pub deadline: Option<u64>,
+    /// When its message came. An order under another spelling is found if it had its outcome by then.
+    pub came: Instant,
 }
 
 /// The tellers that calls of [`Client::pay`] share while any of them waits.
@@ -99,15 +103,22 @@ impl Teller {
         self.call(Job { is_lasting: true, ..Job::new(payment) }).await
     }
 
+    /// Makes the claim that must come before a [transaction](Self::pay_transaction).
+    pub async fn claim(&self, Claim { reference, memo }: Claim) -> Result<Paid> {
+        let (action, details) = (Claim::action(self.account()), Details { created: None, memo });
+        let job = Job::new(Payment { reference, action, details });
+        self.call(Job { is_lasting: true, is_claim: true, ..job }).await
+    }
+
     /// As [`Self::pay_lasting`]. Nothing is sent after the deadline, and each order expires by then unless
     /// blocks come late. It is then refused with [`Late`](crate::Error::Late). An order under another
     /// spelling has it refused with [`Respelt`](crate::Error::Respelt).
     pub async fn pay_transaction(&self, transaction: Transaction<'_>) -> Result<Paid> {
-        let Transaction { text, spellings, action, memo, deadline } = transaction;
+        let Transaction { text, spellings, action, memo, deadline, came } = transaction;
         let details = Details { created: None, memo };
         let job = Job::new(Payment { reference: text.reference(), action, details });
-        let name =
-            Naming { text: None, is_transaction: true, ..self.naming(text, spellings.to_vec()) };
+        let name = self.naming(text, spellings.to_vec());
+        let name = Naming { text: None, asked: Some(came), is_transaction: true, ..name };
         self.call(Job { name, is_lasting: true, deadline, ..job }).await
     }
 
@@ -141,7 +152,14 @@ impl Teller {
             former = former.into_iter().chain(self.light().former(text)).unique().collect();
         }
         let text = text.is_special().then(|| text.clone());
-        Naming { former, spellings, quoted, text, is_transaction: false }
+        Naming {
+            former,
+            spellings,
+            quoted,
+            asked: Some(Instant::now()),
+            text,
+            is_transaction: false,
+        }
     }
 
     /// Tries to accept `hold`, which is for this account. Acceptances that come at about the same time
