@@ -425,6 +425,9 @@ fn status_after_a_halt(takes: bool) -> String {
         until("it is signed", || !relay.requests("/v1/transfers").is_empty());
         net.pause(&[1]).unwrap();
         is_busy.store(!takes, Ordering::Relaxed);
+        // A node that also had the cancellation could put either order first.
+        until("the deadline is near", || now_ms() > deadline - 1000);
+        is_busy.store(true, Ordering::Relaxed);
         until("the deadline passes", || now_ms() > deadline + 2000);
         net.resume(&[1]).unwrap();
         wait_blocks(net, 0, 5);
