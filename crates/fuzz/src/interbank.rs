@@ -4,7 +4,9 @@
 use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::control::{Author, Change, Control, Proposal, Request};
+use keyturn_chain::control::{
+    Author, Change, Control, Notice, Proposal, Request, UnsignedNotice, Word,
+};
 use keyturn_chain::{
     AccountId, Action, Agent, Amendment, Amount, AssetId, AssetTerms, Body, Capsule, Details, End,
     EnvelopeProof, Founder, Genesis, Header, Height, History, Item, Message, Order, Part, Pledge,
@@ -67,10 +69,16 @@ static START: LazyLock<Chain> = LazyLock::new(|| {
         Author { network, validator: VALIDATOR, sequence: 0, suite, signer: KEYS[0].clone() };
     chain.commit(vec![author.sign(Request::Propose(proposal))], Vec::new());
     let (mut reporter, keyring) = (Reporter::default(), Keyring(KEYS[0].secrets().to_vec()));
-    while chain.state.height() < epochs.start(1) {
+    while chain.state.governance().asset_terms(AssetId::FIRST).is_none() {
+        assert!(chain.state.height() < epochs.start(4), "the proposal does not activate");
         let governance = chain.state.governance();
         let report = reporter.report(governance, VALIDATOR, &keyring, ProtocolVersion::V7);
-        chain.commit(Vec::from_iter(report), Vec::new());
+        let accept = governance.candidate().map(|it| {
+            let word = Word::Accept { candidate: it.hash(), seat: None };
+            let notice = Notice { after: chain.state.height(), word };
+            UnsignedNotice { validator: VALIDATOR, suite, notice }.sign(&network, &KEYS[0])
+        });
+        chain.commit(report.into_iter().chain(accept).collect(), Vec::new());
     }
     chain.blocks.clear();
     chain
