@@ -98,3 +98,22 @@ None of these paid twice or gave a wrong status.
 ## Closure
 
 A committee has a reader's fingerprint and not its keys, which would add 2 kB to each handover and so to each receipt file. An open committee keeps version 5's form, so release 0.4.1 derives the one that raises the version, and stops with a clear error.
+
+## Measured
+
+A credit transfer in a full dispatch to one bank takes 221 bytes as it is signed and 322 in the body, for the hold and its end together. Its ciphertext comes on top. It was 3,735 with no message.
+
+A plain payment is not measurably slower. These are medians of seven or eight runs in turn on a shared machine, in processor time, of `keyturn-lab bench ledger --accounts 100000 --blocks 12 --processor-time`:
+
+| | Before | After, on version 6 | After, on version 7 |
+|---|---|---|---|
+| Single payments a second | 44,750 | 44,667 | 44,685 |
+| Execution of one, in µs, with its range | 3.02 (2.97–3.29) | 3.13 (2.95–3.24) | 3.09 (2.47–3.31) |
+| Payments a second with `--bulk 100` | 262,935 | 263,426 | 265,215 |
+
+No network has yet made 10,000 credit transfers a second. Only the limits allow it.
+
+## How it is checked
+
+The ledger's tests compare seeded traffic with a model, through replay, redo and snapshots. The simulator's judge keeps its own register, deadlines and log, and six planted bugs show that it can fail.
+The format has no golden files while it may change. Until then `clients/python/tests/version_7.json` pins its bytes: the ledger writes them, and Python's verifier reads them.
