@@ -49,7 +49,7 @@ class Desk:
         patience_s: float,
     ) -> Exchange:
         """`args` may have the `name` for the path, a `query` and a `body`."""
-        sent, request = now(), self._request(bank.gateways[copy], route, args)
+        sent, request = now(), self._request(bank, copy, route, args)
         ending: tuple[int, Any, str | None] = 0, None, "cancelled"
         try:
             ending = await within(patience_s, request)
@@ -63,14 +63,20 @@ class Desk:
         report = Exchange(copy, what, {"bank": bank.account}, began, now(), 200, result)
         write_line(self._file, report)
 
-    async def _request(self, address: str, route: str, args: dict[str, Any]) -> tuple[int, Any]:
+    async def _request(
+        self, bank: Bank, copy: int, route: str, args: dict[str, Any]
+    ) -> tuple[int, Any]:
         method, path = ROUTES[route].split()
-        url = f"http://{address}{path.format(name=quote(args.get('name', ''), safe=''))}"
+        url = (
+            f"http://{bank.gateways[copy]}{path.format(name=quote(args.get('name', ''), safe=''))}"
+        )
         headers = {"Authorization": f"Bearer {TOKEN}"}
         headers |= {"Accept": XML} if route == "camt.053" else {}
         body = args.get("body")
         payload: Any = (
-            {"data": iso20022.message(**args["body"])} if route == "pacs.008" else {"json": body}
+            {"data": iso20022.message(bank.agent, **args["body"])}
+            if route == "pacs.008"
+            else {"json": body}
         )
         async with self._session.request(
             method, url, params=args.get("query"), headers=headers, **payload
