@@ -107,7 +107,8 @@ impl Args {
         let stretches = self.stretches.par_windows(2).map(|it| all.of(it[0]..it[1])).collect();
         let span = |it: Range<_>| Span { from_s: it.start, until_s: it.end, figures: all.of(it) };
         let spans = self.spans.into_par_iter().map(span).collect();
-        let phases = self.fault.first_chunk().map(|&[from, until]| Phases::of(rows, from..until));
+        let phases =
+            self.fault.first_chunk().map(|&[from, until]| Phases::of(rows, from..until, None));
         let is_ok = verdict.is_ok();
         Ok(table(&Judged { verdict, stretches, spans, phases, bytes })?.ok_if(is_ok))
     }

@@ -41,7 +41,7 @@ use self::laggards::Laggards;
 use self::meter::Usage;
 use self::operators::{Intent, MIGRATIONS, Timetable};
 use self::record::Record;
-use self::scenario::{Harm, Phases, Scenario};
+use self::scenario::{Harm, Phases, Scenario, THIN_REGION};
 use self::testbed::Testbed;
 use self::topology::Topology;
 use self::verdict::Verdict;
@@ -80,6 +80,10 @@ pub struct Args {
     /// In place of the waves, this befalls the network for the middle third of the run
     #[arg(long, value_enum, conflicts_with_all = ["laggards", "no_waves"])]
     scenario: Option<Scenario>,
+    /// The rate of the line in the scenario thin-line, each way
+    #[arg(long, value_name = "M", default_value_t = 30, requires = "scenario")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    line_mbit: u32,
     /// Each wave comes back on this build, and then protocol version 3 activates
     #[arg(long, requires = "keyturn", conflicts_with_all = ["laggards", "no_waves", "scenario"])]
     upgrade: bool,
@@ -164,10 +168,15 @@ impl Args {
             progress(format_args!("Seed {seed}: starting {} validators", self.validators));
             testbed.start(&localnet, &localnet.all())?;
             localnet.wait_until_voting(&localnet.all()).await?;
+            if self.scenario == Some(Scenario::ThinLine) {
+                testbed.share_line(THIN_REGION, self.line_mbit)?;
+            }
             let (mut record, course) = self.drive(&testbed, &localnet, &topology, seed).await?;
             record.sort_by_due_time();
-            let phases =
-                self.scenario.map(|_| Phases::of(&record.rows, Scenario::span(self.seconds)));
+            let phases = course
+                .scenario
+                .as_ref()
+                .map(|harm| Phases::of(&record.rows, Scenario::span(self.seconds), harm.return_s));
 
             progress("Auditing from genesis");
             let verdict = self.judge(&localnet, &topology, record, course.waves.clone()).await?;
@@ -266,11 +275,10 @@ impl Args {
         };
         let harm = async {
             let Some(scenario) = self.scenario else { return Ok(None) };
-            let (seconds, victims) =
-                (Scenario::span(self.seconds), scenario.victims(topology, seed));
+            let seconds = Scenario::span(self.seconds);
             let at = |second| span.0 + Duration::from_secs(second);
             scenario
-                .strike(testbed, localnet, victims, at(seconds.start)..at(seconds.end))
+                .strike(testbed, localnet, (topology, seed), at(seconds.start)..at(seconds.end))
                 .await
                 .map(Some)
         };

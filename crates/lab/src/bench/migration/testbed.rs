@@ -117,6 +117,11 @@ impl Testbed {
         Ok(())
     }
 
+    pub fn share_line(&self, region: usize, mbit: u32) -> Result<()> {
+        self.regions.as_ref().context("loopback has no regions")?.share_line(region, mbit);
+        Ok(())
+    }
+
     /// The validators fall silent and close no connection.
     pub fn cut_power(&self, localnet: &Localnet, members: &[usize]) -> Result<()> {
         localnet.pause(members)?;

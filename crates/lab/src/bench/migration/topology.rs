@@ -101,6 +101,16 @@ impl Topology {
         taken
     }
 
+    /// Others, of which any quorum without `absent` has one.
+    pub fn fewest_needed_beside(&self, absent: &[usize]) -> Vec<usize> {
+        let (mut taken, witness) = (Vec::new(), self.witness());
+        let mut others = (0..self.0.len()).filter(|it| !absent.contains(it) && *it != witness);
+        while self.share(absent) + self.share(&taken) < 1.0 / 3.0 {
+            taken.push(others.next().expect("two waves are over a third"));
+        }
+        taken
+    }
+
     /// Those that no wave takes down.
     pub fn rest(&self) -> Vec<usize> {
         self.members(|member| member.wave.is_none())

@@ -105,6 +105,10 @@ impl Regions {
         self.relay.wire().set_health(index, health);
     }
 
+    pub fn share_line(&self, region: usize, mbit: u32) {
+        self.relay.wire().share_line(region, mbit, Instant::now());
+    }
+
     pub fn finish(self) -> Result<Carried> {
         self.relay.finish()
     }

@@ -54,7 +54,16 @@ pub struct Wire {
     ports: Vec<Port>,
     /// Each is a sender and a receiver.
     blocked: RwLock<HashSet<(usize, usize)>>,
+    line: Mutex<Option<Line>>,
     dropped: AtomicU64,
+}
+
+/// All that passes between one region and the others shares it.
+struct Line {
+    region: usize,
+    mbit: u32,
+    /// When it will have carried all that it holds: inward, and outward.
+    free: [Instant; 2],
 }
 
 struct Port {
@@ -72,6 +81,12 @@ struct Inbox {
     downlink_free: Instant,
     /// On the inward link, each with the arrival of its last bit.
     queued: VecDeque<(Instant, Packet)>,
+}
+
+impl Packet {
+    fn time_at(&self, mbit: u32) -> Duration {
+        Duration::from_nanos(self.link_bytes as u64 * 8000 / u64::from(mbit))
+    }
 }
 
 impl Place {
@@ -115,11 +130,16 @@ impl Wire {
             }
         };
         let ports = places.iter().map(port).collect();
-        Self { conditions, ports, blocked: RwLock::default(), dropped: 0.into() }
+        Self { conditions, ports, blocked: RwLock::default(), line: None.into(), dropped: 0.into() }
     }
 
     pub fn set_health(&self, node: usize, health: Health) {
         *self.ports[node].health.lock() = health;
+    }
+
+    /// From `now` on, `region` has one line of this rate to all others.
+    pub fn share_line(&self, region: usize, mbit: u32, now: Instant) {
+        *self.line.lock() = Some(Line { region, mbit, free: [now; 2] });
     }
 
     /// From now on, exactly these senders do not reach these receivers.
@@ -138,8 +158,13 @@ impl Wire {
         };
         let Some(extra_delay) = from.passage_to(to) else { return };
         let left = left + extra_delay;
-        let is_far = from.place.region().zip(to.place.region()).is_some_and(|(a, b)| a != b);
-        let arrival = if is_far { left + self.conditions.delay } else { left };
+        let arrival = match from.place.region().zip(to.place.region()).filter(|(a, b)| a != b) {
+            Some(regions) => {
+                self.cross(regions, &packet, left).map(|it| it + self.conditions.delay)
+            }
+            None => Some(left),
+        };
+        let Some(arrival) = arrival else { return };
         let inbox = &mut *to.inbox.lock();
         inbox.count += 1;
         inbox.flying.insert((arrival, inbox.count), packet);
@@ -174,12 +199,26 @@ impl Wire {
         if !matches!(port.place, Place::Node(_)) {
             return Some(now);
         }
+        self.book(free, self.time_on_link(port, packet), now)
+    }
+
+    /// The same, for any shared line between two regions.
+    fn cross(&self, (from, to): (usize, usize), packet: &Packet, now: Instant) -> Option<Instant> {
+        match self.line.lock().as_mut().filter(|line| [from, to].contains(&line.region)) {
+            Some(Line { region, mbit, free }) => {
+                self.book(&mut free[usize::from(from == *region)], packet.time_at(*mbit), now)
+            }
+            None => Some(now),
+        }
+    }
+
+    fn book(&self, free: &mut Instant, time: Duration, now: Instant) -> Option<Instant> {
         let start = now.max(*free);
         if start - now > self.conditions.queue {
             self.dropped.fetch_add(1, Ordering::Relaxed);
             return None;
         }
-        *free = start + self.time_on_link(port, packet);
+        *free = start + time;
         Some(start)
     }
 
@@ -188,7 +227,7 @@ impl Wire {
             Health::Thin { mbit, .. } => mbit,
             _ => self.conditions.mbit,
         };
-        Duration::from_nanos(packet.link_bytes as u64 * 8000 / u64::from(mbit))
+        packet.time_at(mbit)
     }
 }
 
@@ -268,6 +307,19 @@ mod tests {
             arrivals_when(&[Node(0), Client(0)], &[health], &[(0, 1); 2]).0.remove(1)
         };
         assert_eq!((thin(0), thin(100)), (vec![11, 13], vec![]));
+    }
+
+    #[test]
+    fn a_regions_line_is_shared_each_way_by_what_crosses_it() {
+        let (ms, start) = (Duration::from_millis, Instant::now());
+        let conditions = Conditions { delay: ms(40), mbit: 8000, queue: ms(25) };
+        let wire = Wire::new(conditions, &[Client(0), Client(1), Client(1), Client(2)], start);
+        wire.share_line(1, 1, start);
+        let arrivals = [(0, 1), (3, 2), (1, 0), (1, 2), (0, 3)].map(|(from, to)| {
+            wire.send(from, to, Packet { bytes: Vec::new(), link_bytes: 1250 }, start);
+            wire.receive(to, start + ms(100)).map(|(at, _)| (at - start).as_millis())
+        });
+        assert_eq!(arrivals, [40, 50, 40, 0, 40].map(Some));
     }
 
     #[test]
