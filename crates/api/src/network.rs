@@ -29,11 +29,36 @@ pub struct NetworkStatus {
     pub needed_weight: Weight,
     /// The weight that is neither missing nor unknown.
     pub voting_weight: Weight,
+    /// How much more of it can go missing, with blocks still committing.
+    #[serde(default)]
+    pub spare_weight: Weight,
     /// The heaviest first.
     pub missing: Vec<Missing>,
+    /// Up to ten of the others whose votes have lately come last, the latest first.
+    #[serde(default)]
+    pub slowest: Vec<Slow>,
     /// The validators of which this node cannot tell whether they vote.
     pub unknown: Vec<ValidatorId>,
     pub unknown_weight: Weight,
+}
+
+impl NetworkStatus {
+    /// Works that field out, which nodes before release 0.5 do not give.
+    pub fn with_spare_weight(self) -> Self {
+        let spare = self.voting_weight.0.saturating_sub(self.needed_weight.0);
+        Self { spare_weight: Weight(spare), ..self }
+    }
+}
+
+/// A validator whose votes trail those of the median one, over about the last 64 blocks.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Slow {
+    pub validator: ValidatorId,
+    pub operator: String,
+    pub weight: Weight,
+    /// By how much, on average and at most.
+    pub late_ms: u64,
+    pub worst_ms: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

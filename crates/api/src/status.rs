@@ -11,6 +11,9 @@ pub struct Status {
     /// The genesis hash.
     #[schema(value_type = String)]
     pub network: Hash,
+    /// The release that it runs, such as `0.5.0`. Nodes before that one do not say.
+    #[serde(default)]
+    pub release: Option<String>,
     pub height: Height,
     #[schema(value_type = String)]
     pub hash: Hash,

@@ -10,7 +10,7 @@ use keyturn_crypto::Hash;
 use keyturn_ledger::Bundle;
 use keyturn_mesh::Board;
 use keyturn_protocol::executor::{Committed, Reached, Shared};
-use keyturn_protocol::{Attendance, Event, Input, Status};
+use keyturn_protocol::{Attendance, Event, Input, Lateness, Status};
 use keyturn_storage::ChainReader;
 use keyturn_store::ChainStore;
 use parking_lot::RwLock;
@@ -24,7 +24,8 @@ use crate::{Config, Home};
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct View {
     pub status: Status,
-    /// A change of this alone wakes nobody.
+    /// A change of these alone wakes nobody.
+    pub lateness: Arc<BTreeMap<ValidatorId, Lateness>>,
     pub latest_attendance: Arc<BTreeMap<ValidatorId, Attendance>>,
 }
 

@@ -3,7 +3,7 @@
 use std::fmt::{self, Write};
 use std::path::PathBuf;
 
-use keyturn_api::{Absence, Missing, NetworkStatus, Status, paths};
+use keyturn_api::{Absence, Missing, NetworkStatus, Slow, Status, paths};
 use keyturn_client::Node;
 use keyturn_node::Home;
 use serde::Serialize;
@@ -51,7 +51,8 @@ impl Args {
             let node = Node::new(url)?;
             node.status().await?;
             // This waits at a node that has just started, so the status is read again.
-            let network = node.get(paths::NETWORK, &()).await.ok();
+            let network =
+                node.get(paths::NETWORK, &()).await.ok().map(NetworkStatus::with_spare_weight);
             Ok(Seen { url: node.url().to_owned(), network, node: node.status().await? })
         };
         // A frozen node must not keep the operator from the next one.
@@ -80,7 +81,8 @@ impl Seen {
         self.write_chain(network, out)?;
         write_weight(network, out)?;
         self.write_node(out)?;
-        write_missing(network, out)
+        write_missing(network, out)?;
+        write_slowest(network, out)
     }
 
     fn write_chain(&self, network: &NetworkStatus, out: &mut String) -> fmt::Result {
@@ -176,6 +178,18 @@ fn write_missing(network: &NetworkStatus, out: &mut String) -> fmt::Result {
             reason.explain()
         )
     })
+}
+
+fn write_slowest(network: &NetworkStatus, out: &mut String) -> fmt::Result {
+    if !network.slowest.is_empty() {
+        writeln!(out, "\nSlowest")?;
+    }
+    for Slow { validator, operator, weight, late_ms, worst_ms } in &network.slowest {
+        write!(out, "  validator {validator} of {operator}, weight {weight}: ")?;
+        let need = if *weight > network.spare_weight { ". Blocks wait for it" } else { "" };
+        writeln!(out, "{late_ms} ms late, and up to {worst_ms}{need}")?;
+    }
+    Ok(())
 }
 
 fn span(seconds: u64) -> String {

@@ -121,6 +121,13 @@ async fn the_page_warns_of_no_margin_and_says_at_once_that_the_chain_has_halted(
     let page = render(&stand_in(&net, |_, _| {}).await).await;
     assert_has(part(&page, "health"), &["pill warn", "At risk"]);
     assert_has(part(&page, "voting"), &["class=\"warn\"", "No weight to spare"]);
+    let slow =
+        json!({"validator": 2, "operator": MARKUP, "weight": 1, "late_ms": 310, "worst_ms": 2004});
+    let url = stand_in(&net, move |_, answers| answers[paths::NETWORK]["slowest"] = json!([slow]));
+    let (page, late) =
+        (render(&url.await).await, "Validator 2: votes 310 ms late, and up to 2,004 ms");
+    assert_has(part(&page, "alarm"), &["Validator 3: no link", late]);
+    assert_has(part(&page, "slowest"), &["Slowest voters", ESCAPED, late]);
 
     net.localnet.kill(&[2]).unwrap();
     await_metric("keyturn_halted", 1.0).await;

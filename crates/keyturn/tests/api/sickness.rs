@@ -1,6 +1,7 @@
 //! What a node says when the network, or it itself, is not well.
 
 use std::process::Stdio;
+use std::time::Duration;
 
 use keyturn::operator::{OperatorClient, Terms};
 use keyturn_api::paths;
@@ -64,6 +65,46 @@ async fn a_halt_is_reported_with_its_length_and_the_missing_also_by_a_node_that_
     assert!(seen["missing"].as_array().unwrap().contains(&dead), "{seen}");
     let text = status(&net, 0, &[]).await;
     assert!(text.starts_with("Halted at height") && text.contains("weight 1: no link"), "{text}");
+}
+
+#[tokio::test]
+async fn a_validator_that_pauses_is_named_beside_the_two_that_are_down() {
+    let net = Net::up(&settings(7)).await;
+    let whole = await_missing(&net, &[]).await;
+    assert_eq!(whole["spare_weight"], 2);
+    net.localnet.kill(&[5, 6]).unwrap();
+    let pausing = async {
+        loop {
+            net.localnet.pause(&[4]).unwrap();
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            net.localnet.resume(&[4]).unwrap();
+            net.reach(0, net.height(0).await + 3).await;
+        }
+    };
+    let named = async {
+        let seen = until("validator 4 to be the slowest", async || {
+            let seen = status_json(&net, 0).await;
+            let worst_ms = seen["slowest"][0]["worst_ms"].as_u64();
+            let is_named = seen["slowest"][0]["validator"] == 4 && worst_ms >= Some(1000);
+            (is_named && seen["missing"].as_array()?.len() == 2).then_some(seen)
+        });
+        let seen = seen.await;
+        assert_eq!(seen["spare_weight"], 0);
+        assert_eq!(seen["node"]["release"], env!("CARGO_PKG_VERSION"));
+        until("all three in the text", async || {
+            let text = status(&net, 0, &[]).await;
+            let (missing, slowest) = text.split_once("Slowest\n")?;
+            let are_missing = ["validator 5 of", "validator 6 of"].map(|it| missing.contains(it));
+            let is_awaited =
+                slowest.starts_with("  validator 4 of") && slowest.contains("wait for it");
+            (are_missing == [true; 2] && is_awaited).then_some(())
+        })
+        .await;
+    };
+    tokio::select! {
+        () = named => { net.localnet.resume(&[4]).unwrap(); }
+        _ = pausing => {}
+    }
 }
 
 #[tokio::test]

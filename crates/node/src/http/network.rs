@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use keyturn_api::{Absence, Missing, NetworkStatus};
+use keyturn_api::{Absence, Missing, NetworkStatus, Slow};
 use keyturn_chain::{Committee, Member, Weight};
 use keyturn_mesh::Contact;
 use keyturn_protocol::{Attendance, Standing};
@@ -12,6 +12,9 @@ use keyturn_storage::{ChainReader, Proofs};
 use super::App;
 use crate::View;
 use crate::runtime::DiskTrouble;
+
+/// So many of the slowest voters are named, if their votes trail the median by this much on average.
+const SLOWEST: (usize, Duration) = (10, Duration::from_millis(20));
 
 impl App {
     /// That of the open height, or the newest that the node knows while it has no ledger.
@@ -46,12 +49,12 @@ impl App {
 
     pub fn network_status(&self) -> NetworkStatus {
         let committee = self.committee();
-        let View { status, latest_attendance } = self.handle.view.borrow().clone();
+        let View { status, latest_attendance, lateness } = self.handle.view.borrow().clone();
         let contacts = self.handle.board.contacts.lock().clone();
         let keyless = self.handle.board.keyless.lock().clone();
         let me = self.handle.config.validator.filter(|_| !self.stands_by());
         let follows = status.follows || me.is_none();
-        let (mut missing, mut unknown) = (Vec::new(), Vec::new());
+        let (mut missing, mut unknown, mut slowest) = (Vec::new(), Vec::new(), Vec::new());
         for member in &committee.members {
             let (validator, weight) = (member.id, member.weight);
             let seen = match Some(validator) == me {
@@ -64,7 +67,16 @@ impl App {
                 }
             };
             match seen {
-                Sight::Voting => {}
+                Sight::Voting => {
+                    let Some(late) = lateness.get(&validator).filter(|it| it.mean >= SLOWEST.1)
+                    else {
+                        continue;
+                    };
+                    let [late_ms, worst_ms] =
+                        [late.mean, late.worst].map(|it| it.as_millis() as u64);
+                    let operator = member.operator.clone();
+                    slowest.push(Slow { validator, operator, weight, late_ms, worst_ms });
+                }
                 Sight::Unknown => unknown.push(validator),
                 Sight::Missing(reason) => {
                     let operator = member.operator.clone();
@@ -73,6 +85,8 @@ impl App {
             }
         }
         missing.sort_by_key(|it| std::cmp::Reverse(it.weight));
+        slowest.sort_by_key(|it| std::cmp::Reverse(it.late_ms));
+        slowest.truncate(SLOWEST.0);
         let total_weight = committee.total_weight();
         let unknown_weight = committee.weight_of(unknown.iter().copied());
         let may_vote = Weight(total_weight.0 - missing.iter().map(|it| it.weight.0).sum::<u64>());
@@ -91,10 +105,13 @@ impl App {
             total_weight,
             needed_weight: total_weight.least_quorum(),
             voting_weight: Weight(may_vote.0 - unknown_weight.0),
+            spare_weight: Weight::default(),
             missing,
+            slowest,
             unknown,
             unknown_weight,
         }
+        .with_spare_weight()
     }
 }
 

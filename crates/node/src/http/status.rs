@@ -31,6 +31,7 @@ impl App {
         let lead = archive.filter(|_| may_be_resumed).and_then(|it| it.lead_over(extent.headers));
         Status {
             network: self.network,
+            release: Some(env!("CARGO_PKG_VERSION").to_owned()),
             height,
             hash,
             suite,

@@ -141,7 +141,11 @@ fn start_and_run(home: &Home) -> Result<()> {
     let board = mesh.board();
     let (links, data) = Links::new(mesh, tuning.has_vote_links())?;
     let inbox = Inbox::new(links.waker());
-    let view = View { status: replica.status(), latest_attendance: replica.latest_attendance() };
+    let view = View {
+        status: replica.status(),
+        lateness: replica.lateness(),
+        latest_attendance: replica.latest_attendance(),
+    };
     let view = tokio::sync::watch::Sender::new(view);
     let (post, queues) = Post::new(inbox.clone());
     let disk = DiskWatch::default();

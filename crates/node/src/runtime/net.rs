@@ -203,6 +203,7 @@ impl Net {
         }
         self.view.send_if_modified(|view| {
             view.latest_attendance = self.replica.latest_attendance();
+            view.lateness = self.replica.lateness();
             if view.status == status {
                 return false;
             }

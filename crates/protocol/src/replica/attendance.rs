@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{Height, ValidatorId};
+use keyturn_chain::{Height, Statement, ValidatorId};
 use keyturn_consensus::VoteSet;
 
 use super::Context;
+use super::lateness::Stopwatch;
 use super::tuning::{PING_AFTER, ROLL_CALL_EVERY, VOTED_LATELY_BLOCKS, stall_after};
 use crate::Consensus;
 use crate::effects::to;
@@ -43,6 +44,7 @@ pub struct RollCall {
     pub members: Arc<BTreeMap<ValidatorId, Attendance>>,
     /// As `members`, with what has been [reviewed](Self::review) since the call.
     pub latest: Arc<BTreeMap<ValidatorId, Attendance>>,
+    pub stopwatch: Stopwatch,
     pub stalled: bool,
     pub cut_off: bool,
 }
@@ -52,9 +54,10 @@ impl RollCall {
         self.seen.entry(from).or_default().message = now;
     }
 
-    pub fn saw_vote(&mut self, signer: ValidatorId, height: Height, now: Duration) {
+    pub fn saw_vote(&mut self, signer: ValidatorId, vote: &Statement, now: Duration) {
+        self.stopwatch.saw_vote(signer, vote, now);
         let seen = self.seen.entry(signer).or_default();
-        (seen.vote, seen.voted_at) = (seen.vote.max(height), now);
+        (seen.vote, seen.voted_at) = (seen.vote.max(vote.height), now);
     }
 
     /// Has the next [`Self::act`] work everything out anew.
@@ -91,6 +94,15 @@ impl RollCall {
         let unheard = self.members.iter().filter(|(_, it)| is_unheard(it)).map(|(id, _)| *id);
         self.cut_off = self.stalled && open.committee.is_quorum(open.committee.weight_of(unheard));
         self.ping_the_quiet(cx);
+        let is_voter = |id: &ValidatorId| match Some(*id) == cx.lane() {
+            true => cx.core.is_voting(),
+            false => cx.lane().is_some() && cx.peers.validator(*id).is_some_and(|link| link.voting),
+        };
+        self.stopwatch.advance(
+            open.height,
+            self.members.keys().copied().filter(is_voter),
+            cx.fx.now,
+        );
     }
 
     fn attendance_of(&self, id: ValidatorId, open: Height, cx: &Context) -> Attendance {

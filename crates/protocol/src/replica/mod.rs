@@ -16,6 +16,7 @@ mod health;
 mod inquiries;
 mod interface;
 mod last_votes;
+mod lateness;
 mod marks;
 mod opening;
 mod outlook;
@@ -52,6 +53,7 @@ use keyturn_consensus::{Core, Input as CoreInput, Start, VoteSet};
 use keyturn_crypto::{Hash, Keys};
 use keyturn_ledger::Batch;
 use keyturn_mempool::{Ahead, BatchStore, Drafts, Limits, PreVerifying};
+pub use lateness::Lateness;
 pub(crate) use marks::Lack;
 pub use outlook::Outlook;
 pub use recording::{BatchWrite, Written};
@@ -478,6 +480,11 @@ impl Replica {
     /// lost link so far.
     pub fn latest_attendance(&self) -> Arc<BTreeMap<ValidatorId, Attendance>> {
         self.roll_call.latest.clone()
+    }
+
+    /// Of each validator that says that it votes.
+    pub fn lateness(&self) -> Arc<BTreeMap<ValidatorId, Lateness>> {
+        self.roll_call.stopwatch.figures.clone()
     }
 
     fn has_caught_up(&self) -> bool {

@@ -209,7 +209,7 @@ impl Replica {
         // A few lying relays could otherwise make it seem that the chain is far ahead.
         if relay.is_none() || statement.height <= cx.core.height().next() {
             cx.peers.saw_vote(Peer::Validator(*signer), statement.height, cx.fx.now);
-            self.roll_call.saw_vote(*signer, statement.height, cx.fx.now);
+            self.roll_call.saw_vote(*signer, statement, cx.fx.now);
             if matches!(statement.ballot, Ballot::Prepare(_) | Ballot::Commit(_)) {
                 cx.health.saw_vote(*signer, statement.height);
             }

@@ -183,7 +183,13 @@ function showNetwork(network, status) {
   const left = unknown > 0 ? `This node cannot see ${percent(unknown, total)} of the weight` : seen;
   show("voting", element("span", unknown > 0 ? "" : margin, `${unknown > 0 ? "≥ " : ""}${percent(voting, total)}`));
   show("margin", left);
-  const who = blameTable(missing, total, (one) => REASONS[one.reason] ?? one.reason);
+  const cause = (one) =>
+    REASONS[one.reason] ?? one.reason ?? `votes ${number(one.late_ms)} ms late, and up to ${number(one.worst_ms)} ms`;
+  const slowest = [element("h2", "", "Slowest voters"), blameTable(network.slowest, total, cause)];
+  show("slowest", ...(network.slowest.length > 0 ? slowest : []));
+  // No quorum does without these, so each of their pauses stops the chain.
+  const awaited = network.slowest.filter((one) => one.weight > network.spare_weight && one.worst_ms >= blockMs);
+  const who = blameTable([...missing, ...awaited], total, cause);
   if (network.halted) {
     const doubt = "This node hears so few that the others may be committing without it.";
     const state = network.cut_off ? "Halted or cut off" : "Halted";
