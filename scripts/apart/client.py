@@ -8,9 +8,6 @@ from functools import partial
 from . import samples
 from .machine import Machine
 
-# How long a network that has fallen behind gets for its backlog.
-DRAIN_S = 120
-
 
 def start(machine: Machine) -> None:
     plan = machine.plan
@@ -51,7 +48,7 @@ def play(machine: Machine, at: int) -> None:
 
 def load_options(machine: Machine, at: int) -> list[object]:
     plan, clients = machine.plan, len(machine.plan.clients)
-    options: list[object] = ["--start-at", at, "--history", "history", "--timeout", DRAIN_S]
+    options: list[object] = ["--start-at", at, "--history", "history", "--timeout", plan.drain]
     options += ["--opened", "--accounts", plan.accounts, *plan.account_options()]
     options += ["--give-up", plan.give_up] * (plan.give_up is not None)
     if plan.gateways:

@@ -9,7 +9,6 @@ from functools import partial
 from itertools import accumulate
 from pathlib import Path
 
-from .client import DRAIN_S
 from .machine import PATIENCE_S, Machine, Role, wait_until
 from .plan import Plan
 from .samples import PERIOD_S
@@ -93,6 +92,6 @@ def collect(machine: Machine, client: int, record: Path) -> None:
             shutil.copyfileobj(stream, file, 1 << 20)
         return True
 
-    patience = plan.lead + plan.seconds + DRAIN_S + PATIENCE_S
+    patience = plan.lead + plan.seconds + plan.drain + PATIENCE_S
     wait_until(f"the record of {address[0]}", download, patience)
     coming.rename(record)

@@ -50,6 +50,8 @@ class Plan:
     tuning: str
     # The seconds in which the clients derive their keys, before the load begins.
     lead: int
+    # The seconds that a network which has fallen behind gets for its backlog.
+    drain: int
     migrate_at: list[int]
     waves: list[Wave]
 

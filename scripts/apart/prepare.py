@@ -44,6 +44,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--gateways", type=int, default=0, help="pay through so many, on the clients' machines")
     add("--give-up", type=float, help="the seconds after which a payment that hears busy ends")
     add("--lead", type=int, default=12, help="the seconds that `run` gives a load to get ready")
+    add("--drain", type=int, default=120, help="the seconds that receipts may take after the load")
     add("--block-ms", type=int, default=500, help="the time between blocks; an epoch lasts 20 s")
     add("--max-block-bytes", type=int, default=64 << 20, help="the most bytes of a block")
     add("--workers", type=int, default=1, help="each validator's threads for transfers")

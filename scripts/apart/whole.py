@@ -13,7 +13,6 @@ from multiprocessing.connection import wait
 from pathlib import Path
 
 from . import client, conductor, judge, report, results, validator
-from .client import DRAIN_S
 from .conductor import Link
 from .machine import PATIENCE_S, Machine, Places, Role, sleep_until
 from .plan import Plan, RunError
@@ -104,7 +103,7 @@ def take_stage(
     """Does `work` and says how it went, unless the conductor speaks first."""
     plan = machines[0].plan
     stages = [PROCESSES.Process(target=noting_failure, args=(work, each)) for each in machines]
-    deadline = time.monotonic() + plan.lead + plan.seconds + DRAIN_S + 3 * PATIENCE_S
+    deadline = time.monotonic() + plan.lead + plan.seconds + plan.drain + 3 * PATIENCE_S
     try:
         for stage in stages:
             stage.start()
