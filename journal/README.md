@@ -127,6 +127,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [separate-machines](separate-machines.md) | Early migration runs on 150 machines |
 | [judging](judging.md) | A judge that ends soon after a run on many machines, and runs that follow one another |
 | [national-run](national-run.md) | Lattice payments at a nation's rate on 150 machines, and 500 validators |
+| [figures-of-0.4](figures-of-0.4.md) | Every run that was made for releases 0.4.0 and 0.4.1, beside 0.3 where that was measured |
 | [measuring-0.4](measuring-0.4.md) | The cost of the clearing ledger, a large state, quick blocks, halts, and why acceptances missed their blocks |
 | [where-the-time-goes](where-the-time-goes.md) | The main job and the national run at full size, beside their limits |
 | [timeline](timeline.md), [whole-machine](whole-machine.md) | Where a block's time goes, and a machine's |

@@ -37,7 +37,7 @@ and 1,535 ms against the baseline's 1,925, 1,512 and 1,740, with 100 validators.
 
 ## Release 0.2 on a quiet machine
 
-An idle virtual AMD EPYC of family 25, with 32 cores and no AVX-512. [The performance page](../docs/performance.md#what-one-machine-serves) has the commands.
+An idle virtual AMD EPYC of family 25, with 32 cores and no AVX-512. [The record of 0.4](figures-of-0.4.md#what-one-machine-serves) has the commands.
 The rows are in the order of their runs, for each kind. Both sides had the clients of `82a16e4`. All passed their verdict, with every transfer answered.
 
 | Run | Commit | Seed | p99, ms | Worst ten seconds | Longest gap | CPU ms a block | KB a block |

@@ -89,5 +89,5 @@ cores, before any that a network takes. Deriving keys ahead and waking once a bu
 
 ## 150 machines of four cores
 
-[Performance](../docs/performance.md#figures-of-earlier-releases) has the rates. 130,000 Ed25519 transfers a second waited 1.1 to 1.3 s for 100 of 120 s, and then up to 2.9 s for six seconds. That episode is not traced, and
+[The record of 0.4](figures-of-0.4.md#figures-of-earlier-releases) has the rates. 130,000 Ed25519 transfers a second waited 1.1 to 1.3 s for 100 of 120 s, and then up to 2.9 s for six seconds. That episode is not traced, and
 neither is the limit of 300,000 in bulks, since those runs kept no timelines. Returning under lattice load took 17 to 24 s, where four validators on loopback had taken 8 or 9.

@@ -1,6 +1,6 @@
 # What the fixes of 0.4.1 cost
 
-[Performance](../docs/performance.md#release-041-against-040) has the figures, of b513aded against 9a6fdcbf. The builds ran in turn, once, with no run left out.
+[The record of 0.4](figures-of-0.4.md#release-041-against-040) has the figures, of b513aded against 9a6fdcbf. The builds ran in turn, once, with no run left out.
 
 The guess was that the extra checks would cost rate, and they did not. The node held one more step of the climb, which is 15%. That gain is not traced, so it only shows that the node is no slower.
 The gateway's peak memory rose by 35 to 48%, which nobody expected, and which is not traced either. Its processor time for a payment was 2 to 12% higher by the medians, but the ranges overlap at every rate.

@@ -20,7 +20,7 @@ no old key. It is also what makes a verified time for each entry of a statement 
 
 ## What a run downloads
 
-`keyturn-lab bench aged` counts each client's bytes through a relay, and [the figures](../docs/performance.md#figures-of-earlier-releases) are from it.
+`keyturn-lab bench aged` counts each client's bytes through a relay, and [the figures](figures-of-0.4.md#figures-of-earlier-releases) are from it.
 
 **From genesis,** 3,000 changes of committee take 689 MB. That was also run on links that `tc` held to 10 Mbit/s, on a busy machine. The bytes
 there include the packets' headers.

@@ -38,7 +38,7 @@ Some members can have an outcome while others show none. Either a reference was 
 
 ## Speed
 
-[The performance page](../docs/performance.md#the-gateway) has the runs. At 10,000 a second over HTTP/2, the callers' p99 was from 43 ms under `load`'s to 107 ms over it, and within 100 ms in 11 of 12 measurements.
+[The record of 0.4](figures-of-0.4.md#the-gateway) has the runs. At 10,000 a second over HTTP/2, the callers' p99 was from 43 ms under `load`'s to 107 ms over it, and within 100 ms in 11 of 12 measurements.
 
 **The roofline.** Two cores give 200 µs for each of 10,000 payments a second. The teller needs about 16 µs, which would allow 125,000. The gateway takes about 60 µs when it is busy, which allows 33,000, and that is where it saturated.
 So the bottleneck is HTTP, and not signing. This is a profile at 5,000 a second, on a busy machine:
@@ -85,7 +85,7 @@ The profile of that state is flat, with 6% in the search for a connection to clo
 
 ## After 43 million payments
 
-[The gateway is no slower](../docs/performance.md#after-a-days-payments), even while it builds its index. That adds about 10 µs to the 77 µs of a payment, and 30 MB.
+[The gateway is no slower](figures-of-0.4.md#after-a-days-payments), even while it builds its index. That adds about 10 µs to the 77 µs of a payment, and 30 MB.
 
 [An earlier run](measuring-0.4.md#a-days-orders) had the command line's cold start 56 to 101 ms slower, and a draft 26 to 35 ms. It timed one account before and after, while the machine's load rose. Timed in turns with a new network, the cold start is no slower.
 A draft is 7 to 16 ms slower, with as many requests and as large a file. The guess was the chain's 200 epochs, but a checkpoint changed nothing, and an unused account on the old chain was as quick as on the new. That rest was not traced.

@@ -21,7 +21,7 @@ is honest, and the validator declares that it is *limping*. All skip its rounds 
 transfers to other lanes. It can give up only its own turns, so nobody has to check the declaration. A faulty validator that
 does not declare is no worse than before.
 
-The stories are in `crates/lab/tests/sim/health.rs`. The figures are in [Performance](../docs/performance.md#figures-of-earlier-releases).
+The stories are in `crates/lab/tests/sim/health.rs`. The figures are in [The record of 0.4](figures-of-0.4.md#figures-of-earlier-releases).
 
 ## What failed
 

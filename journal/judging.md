@@ -16,6 +16,17 @@ An audit of 6 GB from a far witness had taken five minutes, and two audits faile
 - *Splitting the audit over the idle validators* needs a state at the start of each range, and a node serves only that of genesis. Each part would redo the chain before it.
 - *Comparing one digest for each height* would move almost no rows. It cannot say how many payments were lost, so it needs the rows as a second path.
 
+**Measured,** on eight cores of a busy machine, with one run each.
+
+| Step | Time |
+|---|---|
+| A whole run of `run-apart.py` on loopback, with 1.5 million payments in 50 s | The verdict came 4 s after the load |
+| Packing a history of 3 million rows | 3.4 s |
+| Auditing those payments, in lattice bulks of 256, from one node whose API sends 400 Mbit/s | 13.5 s, and 16 s of processor time |
+| All that follows the audit, for 39 million rows that were copies of those | 19 s |
+
+So a run of 200,000 a second for 190 s with four clients should be judged about 50 s after its load (calculated), if the audit keeps pace. More clients shorten that. No run on separate machines has shown it yet.
+
 **What following costs.** The validators together send the chain once more, which is about 1% of what each of 105 sends. A run that must not have that leaves out `--judge`.
 
 **It is as strict as before.** Every acknowledged row must be on the chain at its height with its outcome, and every listed payment must have a row, by id, accounts and amount. Two rows with one id now count as a loss, where the old map kept one of them.

@@ -94,7 +94,7 @@ That takes 150 machines of one core and one client of eight.
 
 ## What the one-core machines answered
 
-[The performance page](../docs/performance.md#the-migration-run) has the figures of the first two questions, which are of `93d11683`. The fourth was not run, because the third took its time.
+[The record of 0.4](figures-of-0.4.md#the-migration-run) has the figures of the first two questions, which are of `93d11683`. The fourth was not run, because the third took its time.
 
 - **The migration run had a p99 of 884 ms,** against the 868 that 0.3 had on other machines. Four blocks took over 600 ms. In one the leader froze as its block was due.
   In three, some validators skipped early, the others prepared, and the block was proposed again only after 430 to 510 ms. `9c104de2` now does that at once. The whole run was not repeated with it.
@@ -124,7 +124,7 @@ Each needs 150 validators' votes and relays, and about 300 busy cores. They run 
 ## The third run
 
 The build had no link-time optimisation. It had the switches of [heavy-waves](heavy-waves.md), all turned off, and the new ration and fair verifying of [overload](overload.md).
-It lacked `9c104de2` and `f6f4c0d9`. [The performance page](../docs/performance.md#the-national-run) has the figures. Bulks were not run, for want of time.
+It lacked `9c104de2` and `f6f4c0d9`. [The record of 0.4](figures-of-0.4.md#the-national-run) has the figures. Bulks were not run, for want of time.
 
 **The trial misled us.** With one wave down for 100 s, every arm carried 12,000 a second, and we reported that the ration had cured the collapse. The whole run, on the same machines with another seed, collapsed after 35 s.
 
@@ -209,7 +209,7 @@ Both depend on the slowest of 106 needed voters, on relays and on a lane's share
 ## The fourth run
 
 It had release builds of `461fda39`, on AMD EPYC machines with IFMA, and nodes logged their timelines. The median host withheld 0.7 of a validator's four cores, against 0.2 in the first run, and a tenth withheld 1.7 or more.
-[The performance page](../docs/performance.md#the-national-run) has the figures. They replace those of the third run, which had a median of 2.2 s and a p99 of 9.8 s through gateways, and left 2.7% unanswered at 12,000 a second.
+[The record of 0.4](figures-of-0.4.md#the-national-run) has the figures. They replace those of the third run, which had a median of 2.2 s and a p99 of 9.8 s through gateways, and left 2.7% unanswered at 12,000 a second.
 
 ### Through gateways
 

@@ -2,7 +2,7 @@
 
 **Problem.** At 3,000 singly signed lattice payments a second, 150 validators of one core were slower than on release 0.3 while a wave was down ([the last run](national-run.md#the-last-run)).
 
-**Decision.** A committee with relays keeps its two ticks a block under any load, as in 0.3. One without relays is unchanged, and so is the code that [one machine's figures](../docs/performance.md#what-one-machine-serves) ran.
+**Decision.** A committee with relays keeps its two ticks a block under any load, as in 0.3. One without relays is unchanged, and so is the code that [one machine's figures](figures-of-0.4.md#what-one-machine-serves) ran.
 
 ## The cause
 
@@ -88,7 +88,7 @@ The first three take 150 machines of one core and two clients of eight. The last
 
 ## What 150 machines answered
 
-The build was the release build of `ef53c753`. [The performance page](../docs/performance.md#what-150-machines-of-one-core-serve) has the figures. In its seven runs, and in the trial below, every payment settled, nothing was lost, and the audit passed.
+The build was the release build of `ef53c753`. [The record of 0.4](figures-of-0.4.md#what-150-machines-of-one-core-serve) has the figures. In its seven runs, and in the trial below, every payment settled, nothing was lost, and the audit passed.
 Rates, lengths and clients were changed in some prepared plans, as earlier runs showed what the machines could do. The page gives the options that make the plans as they ran.
 
 **No machine had AVX-512, and every target was missed by far.** We had prepared for the rates of release 0.3's docs, and the first ramp already fell behind at 20,000 a second.

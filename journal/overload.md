@@ -4,7 +4,7 @@
 at the p99, against a target of 2.5. [Idle cores](idle-cores.md) blamed passed transfers for the first, and [the fair queue](fair-queue.md) blamed the window for the second.
 
 We had each node print, for each block, its bytes, what still waited, what expired, what it passed and offered again, and both windows. A temporary switch turned each rule below on.
-All figures are from one AMD EPYC without IFMA, with pinned cores and blocks of 64 MiB. **They are single runs, and were not audited.** [Performance](../docs/performance.md) has the audited ones.
+All figures are from one AMD EPYC without IFMA, with pinned cores and blocks of 64 MiB. **They are single runs, and were not audited.** [The record of 0.4](figures-of-0.4.md) has the audited ones.
 
 ## The collapse had two causes
 
@@ -63,7 +63,7 @@ starved 150 machines before. A committee with relays still passes in a backlog: 
 
 ## Against release 0.3
 
-Three audited runs of each build, in turn, had all of these changes. [Performance](../docs/performance.md) has each run and its command.
+Three audited runs of each build, in turn, had all of these changes. [The record of 0.4](figures-of-0.4.md) has each run and its command.
 
 - In the overload the p99 was 2.7, 1.7 and 1.9 s, against 3.9, 4.4 and 3.6. But the median rate was 6% below 0.3's, in a range that overlaps. We did not measure the peak, nor an overload of Ed25519 payments.
 - At 500,000 a second in bulks, the median was 1.25 times 0.3's. A payment costs 6.4 to 7.1 µs against 4.9 to 5.1: release 0.3 leaves half of its cores idle, since its blocks hold fewer payments.

@@ -71,7 +71,7 @@ all write the same bytes, and each has an index of its own. After each turn a re
 A control group would need privileges. So the benchmark drops the nodes' files from the page cache twice a second, which is harsher than a limit of 2 GB, and the network with the empty log keeps its cache.
 Resident memory peaked at 862 MB. A node moved at most 559 MB in the time of two sweeps, about the size of the filters that a start reads. So it never had more than 1.5 GB. The host of the virtual machine may have cached more.
 
-Against the empty log, the p99 rose by 0.4%, 0.2% and **7.1%** in three pairs of turns ([the figures](../docs/performance.md#the-index-of-references)). So the target of 3% held in two of three. In the third pair
+Against the empty log, the p99 rose by 0.4%, 0.2% and **7.1%** in three pairs of turns ([the figures](figures-of-0.4.md#the-index-of-references)). So the target of 3% held in two of three. In the third pair
 the empty log was 9% slower than before too. The host kept our processors waiting for 63 s over the whole run, but we did not establish that as the cause. Every restart took under 2 s.
 
 ## What failed, and wrong guesses

@@ -3,7 +3,7 @@
 ## The problem
 
 In release 0.3 a statement decoded every block that it touched. All slow reads shared one queue, also those that a payment needs. A follower of an account asked once a block.
-One thread served at most 2,048 connections, and nothing limited the API's bytes. `keyturn-lab bench serving` measures most of this, and [the performance page](../docs/performance.md#serving-clients) has its figures.
+One thread served at most 2,048 connections, and nothing limited the API's bytes. `keyturn-lab bench serving` measures most of this, and [the record of 0.4](figures-of-0.4.md#serving-clients) has its figures.
 
 ## The design
 
