@@ -32,10 +32,24 @@ pub struct Returning {
 }
 
 impl Replica {
+    /// A validator that has had no state for a few blocks' time is behind, and its link is needed for a snapshot.
+    fn await_a_state(&mut self) {
+        let cx = &mut self.cx;
+        let patience = cx.pacemaker.block * FAR_BEHIND_BLOCKS as u32;
+        if cx.me.is_some()
+            && cx.peers.validators().any(|(_, link)| link.since + patience <= cx.fx.now)
+        {
+            self.returning.stage = Stage::Behind;
+            cx.sources.set_behind(true, &mut cx.fx);
+        }
+    }
+
     /// Chooses between batches and sync.
     pub(super) fn find_the_way_back(&mut self) {
         let (open, claimed) = (self.open_height(), self.claimed_height());
-        let (cx, Some(rounds)) = (&mut self.cx, &self.rounds) else { return };
+        let (cx, Some(rounds)) = (&mut self.cx, &self.rounds) else {
+            return self.await_a_state();
+        };
         let stage = match self.returning.stage {
             // Only a node with a lane is sent batches.
             _ if cx.lane().is_none() => Stage::AtTheTip,
