@@ -32,6 +32,7 @@ A payment in a bulk takes 134 bytes of a body. A validator that has missed 40 s 
 ## What they gain
 
 `keyturn-lab bench rejoin --bulk 256 --dated --workers 4 --round-trip-ms 80 --mtu 60000 --protocol-version 6 --hybrid --warm-seconds 2`, with `--first-keyturn` for each build. Four validators and the load had eight cores of an AMD EPYC.
+In every run 20,000 accounts paid, and in the last three rows the returning validator was kept to four of those cores and the rest to the others.
 Builds kept its other cores and its disk busy, and at times these eight too, so **only large differences count**. Each cell is one run: the seconds until the validator votes, and the megabytes that it received. A star marks a run that is known to have taken a snapshot.
 
 | Payments a second; down for; accounts | 0.4.1 | Wider | And the pipeline | And packed |
