@@ -190,6 +190,9 @@ The steps were chosen on seeds 0 to 2. Strict order alone cannot give normal wai
 Four real nodes of 0.4.1 shared one core, and answered 2,900 lattice payments a second. One run of each `load` offered 6,000 a second for 15 s, and then 1,700, with `--give-up 5`.
 The old one sent 54,800 again, and its waits were normal after 18 s. The new one sent 19,600 again, of which 8,100 were copies, and needed **7 s**.
 
+**Not settled.** A lone node of 0.4.1 was offered 4 million payments in bulks within 8 s, on a very busy machine, once with each client. The new one sent 2% again and the old one 32%, but it needed 26.8 s against 24.1.
+That may be noise, or the window, which still paces a backlog when nothing new comes. Lifting it then gained 0.3 to 0.4 s of 14 in the model and took a lasting overload's resends over 5%, so it stays.
+
 **What failed, in the order tried.** Each figure is of the first row above, on one seed.
 
 | Try | Result |
