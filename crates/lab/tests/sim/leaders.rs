@@ -110,8 +110,7 @@ fn a_leader_that_is_a_little_slower_than_usual_keeps_its_turn_as_many_lanes_fall
         network.run_for(ms(50));
         network.pause(leader);
         usual_commit += ms(500);
-        network.run_for(usual_commit + delay - network.now());
-        network.resume(leader);
+        network.after(usual_commit + delay - network.now(), move |network| network.resume(leader));
         network.run_until(open);
         assert_eq!(network.header_at(open).round, Round(0), "block {block}");
     }
