@@ -7,7 +7,9 @@ use std::time::Duration;
 use keyturn_chain::{Committee, Height, Transfer, ValidatorId};
 use keyturn_ledger::{Batch, Bundle};
 use keyturn_mempool::credit::{Credit, Grant, Load, Place, Taken};
-use keyturn_mempool::{Carrier, Carriers, Controls, OfferName, Passing, Pending, size};
+use keyturn_mempool::{
+    Carrier, Carriers, Controls, OfferName, Passing, Pending, REOFFER_BLOCKS, size,
+};
 
 use super::guest::GuestPace;
 use super::{Closed, Design, Tick, queues, start_of};
@@ -27,8 +29,9 @@ pub struct ByCredit {
     guest: GuestPace,
     /// The bytes that peers have passed, and that are still being verified.
     reserved: usize,
-    /// Whether one of its batches has expired, and no block has taken any since.
-    is_missed: bool,
+    /// After one of its batches has expired: how many blocks must yet take others, to show that the lane
+    /// gets through. One is not enough, since it may have led that itself.
+    doubts: u64,
     /// Whether the last block took so long that a quorum may have waited for a thin link.
     was_held_up: bool,
 }
@@ -77,8 +80,10 @@ impl Design for ByCredit {
         let settled = self.pending.advance(open, committed, store, has_voted);
         settled.losers.iter().for_each(|peer| self.carriers.shun(*peer));
         let delivered = closed.delivered(self.credit.uplink.under_way(), cx);
-        self.is_missed =
-            closed.has_lost_own_batch(cx) || (self.is_missed && delivered.arrived == 0);
+        self.doubts = match closed.has_lost_own_batch(cx) {
+            true => REOFFER_BLOCKS,
+            false => self.doubts.saturating_sub((delivered.arrived > 0).into()),
+        };
         self.reserved = 0;
         self.was_held_up = closed.took > stall_after(cx.pacemaker.block);
         // A block that sync has brought says nothing of the others, who are taken to go on as before.
@@ -167,7 +172,7 @@ impl Design for ByCredit {
     /// only the first transfer of each.
     fn note_sent(&mut self, batch: &Batch, cx: &mut Context) {
         self.credit.uplink.note_sent(batch.bytes() as usize * cx.columns.length());
-        if self.is_missed
+        if self.doubts > 0
             && !(batch.transfers.is_empty() && batch.controls.is_empty())
             && let Some(peer) = self.carriers.in_turn(|id| !cx.is_swamped(id))
         {
