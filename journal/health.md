@@ -6,6 +6,8 @@ This describes release 0.2. [broadcast.md](broadcast.md) has what replaced much 
 healthy weight was a quorum. A limping validator still led rounds, still sent its batch to 149 peers over its thin link,
 and was still asked for pulls. Each of the three had a rule of its own, and a validator that is slow but alive passed them all.
 
+**Later.** A holder blamed a lane only if a third of the weight asked it for one batch. Pulls spread over the holders, so in 1 to 3 of 48 seeds a leader named a withholding lane a second time. It now counts a lane's askers over six blocks.
+
 ## Options
 
 | Option | Result |

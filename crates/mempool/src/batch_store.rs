@@ -9,7 +9,7 @@ use keyturn_crypto::Hash;
 use keyturn_ledger::Batch;
 
 use super::ration::Ration;
-use super::{Limits, REOFFER_BLOCKS};
+use super::{Limits, Tempo};
 use keyturn_ledger::{BatchRef, Block};
 
 /// Enough of a batch's hash to tell it from the others of a height.
@@ -17,8 +17,8 @@ pub fn short(hash: Hash) -> u64 {
     u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"))
 }
 
-/// A batch that no block has named this many heights after its own is dropped.
-pub const BATCH_LIFE: u64 = REOFFER_BLOCKS - 1;
+/// A batch that no block has named this many heights after its own is dropped, at the usual [`Tempo`].
+pub const BATCH_LIFE: u64 = 2;
 /// What waits of one lane from one link: the ticks of a batch's life, and control messages.
 pub const MAX_WAITING: usize = 16;
 
@@ -76,9 +76,14 @@ pub struct BatchStore {
     pub last_block_bytes: usize,
     pub last_block_cost: Duration,
     pub ration: Ration,
+    pub tempo: Tempo,
 }
 
 impl BatchStore {
+    pub fn life(&self) -> u64 {
+        self.tempo.heights(BATCH_LIFE)
+    }
+
     pub fn get(&self, hash: &Hash) -> Option<&Arc<Batch>> {
         self.held.get(hash).map(|(batch, _)| batch)
     }
@@ -101,7 +106,7 @@ impl BatchStore {
         now: Duration,
     ) -> bool {
         let (height, is_direct) = (batch.height(), link == batch.lane());
-        if height.0.abs_diff(self.open.0) > BATCH_LIFE || batch.bytes() as usize > limits.batch() {
+        if height.0.abs_diff(self.open.0) > self.life() || batch.bytes() as usize > limits.batch() {
             return false;
         }
         let lane = self.lanes.entry(batch.lane()).or_default();
@@ -119,7 +124,7 @@ impl BatchStore {
             return false;
         }
         lane.waiting.push(Waiting { batch: batch.clone(), link, since: now });
-        self.hold(batch.clone(), height + BATCH_LIFE);
+        self.hold(batch.clone(), height + self.life());
         true
     }
 
@@ -187,7 +192,7 @@ impl BatchStore {
         self.held.retain(|_, (_, until)| *until >= open);
         self.by_short.retain(|_, batch| self.held.contains_key(&batch.hash()));
         // After a jump there is no telling which of the older batches the skipped blocks named.
-        let oldest = if committed.is_some() { open.back(BATCH_LIFE) } else { open };
+        let oldest = if committed.is_some() { open.back(self.life()) } else { open };
         let mut expired = Vec::new();
         for Lane { waiting, .. } in self.lanes.values_mut() {
             waiting.retain(|it| !done.contains(&it.batch.hash()));
@@ -212,7 +217,7 @@ impl BatchStore {
 
     /// Whether the open height's block is the last that may name `batch`.
     pub fn is_on_last_try(&self, batch: &Batch) -> bool {
-        batch.height() + BATCH_LIFE <= self.open
+        batch.height() + self.life() <= self.open
     }
 
     /// The batches that have waited for a block since before `time`.

@@ -20,6 +20,7 @@ mod pending;
 mod pre_verifying;
 mod queue;
 mod ration;
+mod tempo;
 
 use keyturn_chain::control::Control;
 use keyturn_chain::{Committee, Transfer};
@@ -39,9 +40,9 @@ pub use pending::{Passing, Pending};
 pub use pre_verifying::PreVerifying;
 pub use queue::size;
 pub use ration::{GUEST_BYTES_A_SECOND, LEAST_RATION, MESSAGE_COST_BYTES, Ration};
+pub use tempo::Tempo;
 
-/// The number of commits after which an offer with no outcome counts as lost. By then its batch has
-/// been dropped everywhere.
+/// The number of commits after which an offer with no outcome is made again.
 pub const REOFFER_BLOCKS: u64 = 3;
 
 /// The size limits of one height, all derived from genesis and the committee.

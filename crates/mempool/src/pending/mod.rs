@@ -15,7 +15,7 @@ use keyturn_chain::{AccountId, Height, Transfer, ValidatorId};
 use keyturn_ledger::{Batch, Block};
 
 use crate::credit::Load;
-use crate::{BATCH_LIFE, BatchStore, Limits, OfferName};
+use crate::{BatchStore, Limits, OfferName};
 
 /// What peers have lost this often stays in this node's own lane, so that they cannot censor it.
 const MAX_LOSSES: u8 = 2;
@@ -109,6 +109,8 @@ struct Pass {
 #[derive(Debug, Default)]
 pub struct Pending {
     open: Height,
+    /// That of a batch, in heights.
+    life: u64,
     /// What has been sent before, and what has not.
     again: Line,
     fresh: Line,
@@ -155,7 +157,7 @@ impl Pending {
         let reminded = HashSet::<_>::from_iter(transfers.iter().map(OfferName::of));
         let mut losers = Vec::new();
         for Pass { passing, entries, .. } in &mut self.passes {
-            if passing.due.is_none() && passing.left_at.next() < self.open {
+            if passing.due.is_none() && passing.left_at + self.life <= self.open {
                 let before = entries.len();
                 entries.retain(|it| !reminded.contains(&it.name()));
                 losers.extend((entries.len() < before).then_some(passing.peer));
@@ -305,8 +307,8 @@ impl Pending {
         store: &BatchStore,
         has_voted: impl Fn(ValidatorId) -> bool,
     ) -> Settled {
-        self.open = open;
-        self.carried.retain(|(came_at, line)| line.bytes > 0 && *came_at + BATCH_LIFE >= open);
+        (self.open, self.life) = (open, store.life());
+        self.carried.retain(|(came_at, line)| line.bytes > 0 && *came_at + store.life() >= open);
         let named = committed.iter().flat_map(|block| &block.batches);
         let named = BTreeMap::from_iter(named.map(|it| (it.hash, it.lane)));
         let (mut settled, mut lost) = (Settled::default(), Vec::new());
@@ -320,7 +322,7 @@ impl Pending {
                 lost.extend(entries);
             }
         }
-        let mut lanes = BTreeMap::new();
+        let (mut lanes, next) = (BTreeMap::new(), store.tempo.heights(1));
         for pass in &mut self.passes {
             let Passing { peer, due, .. } = &mut pass.passing;
             // A block that came by sync may have held anything.
@@ -337,10 +339,10 @@ impl Pending {
             settled.taken = settled.taken + taken.map(|it| it.load).sum();
             pass.is_answered |= store.is_loaded(peer);
             // A peer that has died cannot vouch for its last batches.
-            let is_silent = open > due && !store.has_cut(peer, due) && !has_voted(peer);
-            let is_overdue = open >= due + if pass.is_answered { BATCH_LIFE } else { 1 };
+            let is_silent = open >= due + next && !store.has_cut(peer, due) && !has_voted(peer);
+            let is_overdue = open >= due + if pass.is_answered { store.life() } else { next };
             // A liar could put them in batch after batch that only this node gets.
-            let is_last = open > due + BATCH_LIFE;
+            let is_last = open > due + store.life();
             let is_dead = |it: &mut Entry| {
                 is_silent || is_last || (is_overdue && !waiting.contains(&it.name()))
             };

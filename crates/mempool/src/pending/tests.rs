@@ -5,7 +5,7 @@ use keyturn_crypto::Hash;
 use keyturn_ledger::{BatchRef, Bundle};
 
 use super::*;
-use crate::size;
+use crate::{BATCH_LIFE, size};
 
 const ME: ValidatorId = ValidatorId(0);
 const PEER: ValidatorId = ValidatorId(1);

@@ -12,7 +12,7 @@ use std::time::Duration;
 use keyturn_chain::{Genesis, Round, ValidatorId};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Answer, Batch, PreVerified, Query, State, Verdicts, Verifying};
-use keyturn_mempool::{BATCH_LIFE, FairQueue};
+use keyturn_mempool::{BATCH_LIFE, FairQueue, Tempo};
 use keyturn_storage::ReferenceLog;
 
 use super::inspection::Inspection;
@@ -29,8 +29,6 @@ const LANE_WASTE: Duration = Duration::from_millis(5);
 /// The batches that are remembered, in blocks' worth of bytes, and in number.
 const MAX_BLOCKS_OF_BATCHES: u64 = 2;
 const MAX_BATCHES: usize = 16_384;
-/// A batch that no block has named this many heights after its own probably never will be.
-const BATCH_LIFE_BLOCKS: u64 = 4;
 /// How long a named batch may have to wait behind a slice. After a large block it is up to four
 /// times this.
 const SLICE: Duration = Duration::from_millis(8);
@@ -199,7 +197,8 @@ impl PreVerifier {
     /// after this one.
     pub fn has_expiring(&self, state: &State, candidates: &[Arc<Batch>]) -> bool {
         let is_behind = |held: &Inspection| held.is_left_over && !held.is_finished(state);
-        let last = candidates.iter().filter(|it| it.height() + BATCH_LIFE <= state.height().next());
+        let last =
+            candidates.iter().filter(|it| it.height() + life(state) <= state.height().next());
         let behind = last.map(|it| it.hash()).filter(|it| self.held.get(it).is_some_and(is_behind));
         !self.without_wasteful_lanes(behind.collect()).is_empty()
     }
@@ -407,7 +406,7 @@ impl PreVerifier {
         self.charge_lanes(state, named);
         let used = named.iter().filter_map(|batch| self.held.remove(&batch.hash));
         self.last_block = used.map(|held| held.batch().cost()).sum();
-        self.held.retain(|_, held| held.batch().height().0.abs_diff(height.0) < BATCH_LIFE_BLOCKS);
+        self.held.retain(|_, held| held.batch().height().0.abs_diff(height.0) < 2 * life(state));
         self.pending.clear();
         for (hash, held) in &mut self.held {
             held.is_left_over = true;
@@ -440,6 +439,11 @@ fn cut(
         batches.partition(|(it, _)| it.badly_signed().len() >= MANY_FORGERIES);
     let parts = [(together, cost), (apart, FORGER_SLICE)].into_iter();
     parts.filter_map(|(all, most)| state.start_verifying(all, most)).collect()
+}
+
+/// The heights for which a batch waits for a block.
+fn life(state: &State) -> u64 {
+    Tempo::of(state.governance().block_settings().block_time()).heights(BATCH_LIFE)
 }
 
 /// How many of `lane`'s shares a `part` of a block comes to. A lane that has left the committee counts

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keyturn_chain::{Committee, Height, ValidatorId};
+use keyturn_mempool::Tempo;
 
 use super::peers::Peers;
 use super::tuning::{EXCUSED_BLOCKS, LATE_OF_LAST, WITHHOLDING_BLOCKS};
@@ -21,11 +22,14 @@ struct PeerHealth {
     /// The last height at which one of its batches had to be pulled, and until when it is distrusted.
     pulled: Option<Height>,
     withholds_until: Height,
+    /// The last height at which each peer has asked this node for one of its batches.
+    askers: BTreeMap<ValidatorId, Height>,
 }
 
 #[derive(Debug, Default)]
 pub struct Health {
     open: Height,
+    tempo: Tempo,
     records: BTreeMap<ValidatorId, PeerHealth>,
     /// The height whose votes are judged next, and when.
     deadline: Option<(Height, Duration)>,
@@ -61,8 +65,8 @@ impl Health {
         self.is_prompt(id) && !self.is_distrusted(id)
     }
 
-    pub fn advance(&mut self, open: Height, committee: &Committee) {
-        self.open = open;
+    pub fn advance(&mut self, open: Height, committee: &Committee, tempo: Tempo) {
+        (self.open, self.tempo) = (open, tempo);
         self.records.retain(|id, _| committee.member(*id).is_some());
         self.columns_excused.retain(|_, since| *since + WITHHOLDING_BLOCKS > open);
     }
@@ -96,7 +100,7 @@ impl Health {
 
     /// This node is catching up, and misses batches by its own fault.
     pub fn excuse_lanes(&mut self) {
-        self.excused_until = self.open + EXCUSED_BLOCKS;
+        self.excused_until = self.open + self.tempo.heights(EXCUSED_BLOCKS);
     }
 
     /// This node changes the relay of `column`, and may miss its batches. A relay can bring that about
@@ -108,12 +112,26 @@ impl Health {
     /// A batch of `lane` had to be pulled. Twice in a short while, and it is taken to withhold.
     pub fn on_pulled(&mut self, lane: ValidatorId, column: u32) {
         let open = self.open;
-        let is_excused = |since: &Height| open < *since + EXCUSED_BLOCKS;
+        let is_excused = |since: &Height| open < *since + self.tempo.heights(EXCUSED_BLOCKS);
         if open < self.excused_until || self.columns_excused.get(&column).is_some_and(is_excused) {
             return;
         }
         let last = self.record(lane).pulled.replace(open);
         if last.is_some_and(|last| last < open && last + WITHHOLDING_BLOCKS > open) {
+            self.on_withheld(lane);
+        }
+    }
+
+    /// `asker` has pulled a batch of `lane` from this node. A third of the weight cannot all be lying, so
+    /// the lane does not send to everyone. Pulls spread over the holders, so it may take a few blocks
+    /// until one has heard from so many.
+    pub fn on_asked(&mut self, lane: ValidatorId, asker: ValidatorId, committee: &Committee) {
+        let (open, since) = (self.open, self.open.back(self.tempo.heights(EXCUSED_BLOCKS)));
+        let askers = &mut self.record(lane).askers;
+        askers.retain(|_, height| *height >= since);
+        askers.insert(asker, open);
+        let weight = committee.weight_of(askers.keys().copied());
+        if !weight.is_under_a_third_of(committee.total_weight()) {
             self.on_withheld(lane);
         }
     }

@@ -52,7 +52,7 @@ pub use keyturn_consensus::{Answer, Guarding, Inquiry, Report, SeatIds, Standing
 use keyturn_consensus::{Core, Input as CoreInput, Start, VoteSet};
 use keyturn_crypto::{Hash, Keys};
 use keyturn_ledger::Batch;
-use keyturn_mempool::{Ahead, BatchStore, Drafts, Limits, PreVerifying};
+use keyturn_mempool::{Ahead, BatchStore, Drafts, Limits, PreVerifying, Tempo};
 pub use lateness::Lateness;
 pub(crate) use marks::Lack;
 pub use outlook::Outlook;
@@ -123,6 +123,10 @@ struct Context {
 }
 
 impl Context {
+    fn tempo(&self) -> Tempo {
+        self.batch_store.tempo
+    }
+
     fn has_stalled(&self) -> bool {
         self.fx.now >= self.peers.opened + stall_after(self.pacemaker.block)
     }
@@ -185,7 +189,8 @@ impl Context {
     /// would only hold up the news that it is behind, and the blocks that it then asks for.
     fn is_swamped(&self, peer: ValidatorId) -> bool {
         let long_ago = self.fx.now.saturating_sub(swamped_after(self.pacemaker.block));
-        let is_behind = |link: &Link| link.claimed + NEAR_BLOCKS < self.core.height();
+        let is_behind =
+            |link: &Link| link.claimed + self.tempo().heights(NEAR_BLOCKS) < self.core.height();
         self.queues.is_stuck_since(peer, long_ago)
             && self.peers.validator(peer).is_some_and(is_behind)
     }
@@ -414,7 +419,7 @@ impl Replica {
         if let Some(rounds) = &self.rounds {
             self.roll_call.act(&rounds.vote_set, &mut self.cx);
         }
-        if self.cx.fx.now >= self.cx.peers.opened + self.cx.pacemaker.block * BACKLOG_BLOCK_TIMES {
+        if self.cx.fx.now >= self.cx.peers.opened + self.cx.tempo().time(BACKLOG_BLOCK_TIMES) {
             self.look_for_backlog(None);
         }
         self.keep_votes();
@@ -551,12 +556,12 @@ impl Replica {
         };
         let named = committed.iter().filter_map(|hash| blocks.get(hash)).flat_map(|it| &it.batches);
         let named = BTreeSet::from_iter(named.map(|batch| batch.hash));
-        let long_ago = self.cx.fx.now.saturating_sub(self.cx.pacemaker.block * BACKLOG_BLOCK_TIMES);
+        let long_ago = self.cx.fx.now.saturating_sub(self.cx.tempo().time(BACKLOG_BLOCK_TIMES));
         let old = self.cx.batch_store.waiting_since(long_ago);
         let old = old.filter(|batch| committed.is_none() || named.contains(&batch.hash()));
         let waiting = committee.weight_of(BTreeSet::from_iter(old.map(|batch| batch.lane())));
         if !waiting.is_under_a_third_of(committee.total_weight()) {
-            self.cx.backlogged_until = *height + BACKLOG_MEMORY_BLOCKS;
+            self.cx.backlogged_until = *height + self.cx.tempo().heights(BACKLOG_MEMORY_BLOCKS);
         }
     }
 
@@ -573,7 +578,7 @@ impl Replica {
         let (open, has_caught_up) = (self.open_height(), self.has_caught_up());
         let cx = &mut self.cx;
         let Some(rounds) = &mut self.rounds else {
-            return cx.peers.tell_executor(open, Duration::ZERO, &mut cx.fx);
+            return cx.peers.tell_executor(open, (open, Duration::ZERO), &mut cx.fx);
         };
         let lane = cx.lane();
         cx.watch_for_lost_time();
@@ -590,7 +595,8 @@ impl Replica {
         {
             let takes_part = lane.is_some() && has_caught_up;
             let patience = if takes_part { cx.pacemaker.commit_wait() } else { Duration::ZERO };
-            cx.peers.tell_executor(open, patience, &mut cx.fx);
+            let near = open + cx.tempo().heights(NEAR_BLOCKS);
+            cx.peers.tell_executor(open, (near, patience), &mut cx.fx);
         }
         cx.subscribers.act(&mut cx.fx);
         let is_sending =

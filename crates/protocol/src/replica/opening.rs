@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use keyturn_consensus::Input as CoreInput;
-use keyturn_mempool::Limits;
+use keyturn_mempool::{Limits, Tempo};
 
 use super::Replica;
 use super::check::Unchecked;
@@ -36,6 +36,9 @@ impl Replica {
         let cx = &mut self.cx;
         let closed = self.rounds.take().filter(|_| blocks == 1);
         let committed = closed.as_ref().and_then(|closed| closed.blocks.get(&tip.hash));
+        let committee = tip.schedule.committee_at(open);
+        let settings = committee.block_settings(self.first_settings);
+        cx.batch_store.tempo = Tempo::of(settings.block_time());
         let expired = cx.batch_store.advance(open, committed.map(Arc::as_ref));
         cx.advance_recording(open, committed.map(Arc::as_ref));
         cx.watch_for_lost_time();
@@ -46,8 +49,6 @@ impl Replica {
         if open.0 % REMIND_BLOCKS < blocks {
             cx.peers.remind_executor(open, &mut cx.fx);
         }
-        let committee = tip.schedule.committee_at(open);
-        let settings = committee.block_settings(self.first_settings);
         cx.limits = Limits::new(settings.max_block_bytes, committee);
         cx.pacemaker.block = settings.block_time();
         self.suspects.acquit(&tip, blocks > 1);
@@ -56,7 +57,7 @@ impl Replica {
         if ahead.is_under_a_third_of(committee.total_weight()) {
             self.suspects.convict().for_each(|lane| cx.convict(lane));
         }
-        cx.health.advance(open, committee);
+        cx.health.advance(open, committee, cx.tempo());
         self.last_votes.advance(committee);
         cx.recent_votes.advance(open, committee.first_height);
         if blocks > 1 || !cx.core.is_voting() || cx.sources.is_behind() {
@@ -97,7 +98,7 @@ impl Replica {
         self.roll_call.outdate();
         self.repair = Repair::default();
         self.restore_record();
-        for (link, batch) in self.ahead.take(open) {
+        for (link, batch) in self.ahead.take(open, self.cx.tempo()) {
             self.receive_batch(link, true, batch);
         }
         for (vote, proposed) in self.early.take(open) {

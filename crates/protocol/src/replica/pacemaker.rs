@@ -101,8 +101,8 @@ impl Pacemaker {
         self.glimpse = Some((height, due));
     }
 
-    /// Moves on by `blocks` heights, to `open`. A block is never due less than `lead` from now, so a late
-    /// block delays the later ones and causes no burst.
+    /// Moves on by `blocks` heights, to `open`. A late block delays the later ones and causes no burst, since
+    /// the next is due a `lead` from now at the soonest, so that lanes can cut anew.
     pub fn advance(&mut self, now: Duration, open: Height, blocks: u64, lead: Duration) {
         // A node that sees a block commit before it is due runs far too late for small corrections.
         self.in_step &= now > self.due;
@@ -120,9 +120,14 @@ impl Pacemaker {
             Some((height, due)) if height == open => due.saturating_sub(self.block),
             _ => now,
         };
-        self.due = (last_due + self.block).clamp(now + lead, now + lead.max(self.block));
+        let on_time = last_due + self.block;
+        // A block takes about four leads. Where that leaves no room for a fifth, every block would be late.
+        // Lanes have already cut for the next one then, so it waits only as long as it is overdue.
+        let is_tight = self.in_step && self.block < 5 * lead;
+        let wait = if is_tight { lead.min(now.saturating_sub(on_time)) } else { lead };
+        self.due = on_time.clamp(now + wait, now + lead.max(self.block));
         // The block may have been late for this node alone, so it takes its cue from the next leader.
-        self.in_step &= self.due == last_due + self.block;
+        self.in_step &= self.due == on_time;
         let worn = self.backoff.saturating_sub(u32::from(!self.timed_out));
         self.backoff = worn.min(MAX_CARRIED_BACKOFF);
         self.timed_out = false;
@@ -228,6 +233,18 @@ mod tests {
         pacemaker.observe_leader(start + ms(500));
         pacemaker.advance(start + ms(760), Height(4), 1, ms(50));
         assert_eq!(pacemaker.due, start + ms(1000));
+    }
+
+    #[test]
+    fn quick_blocks_keep_their_pace_if_each_commits_before_the_next_is_due() {
+        let mut pacemaker = in_step();
+        let start = pacemaker.due;
+        pacemaker.block = ms(250);
+        for block in 0..10 {
+            pacemaker.observe_leader(pacemaker.due);
+            pacemaker.advance(pacemaker.due + ms(230), Height(block), 1, ms(55));
+        }
+        assert_eq!(pacemaker.due - start, ms(2500));
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keyturn_chain::{Height, ValidatorId};
 
-use super::tuning::{ANSWER_GAP, MAX_CHECKS, MAX_ROUND_TRIP, NEAR_BLOCKS, PROCESSES_ANSWERED};
+use super::tuning::{ANSWER_GAP, MAX_CHECKS, MAX_ROUND_TRIP, PROCESSES_ANSWERED};
 use crate::effects::Effects;
 use crate::{Dialect, Peer, Task};
 
@@ -161,12 +161,17 @@ impl Peers {
         }
     }
 
-    /// Passes on to the executor the claims that reach the `open` height. One that goes little further
+    /// Passes on to the executor the claims that reach the `open` height. One that is below `near`
     /// waits for `patience`, since this node then usually holds the votes and batches, and sync
     /// would fetch and verify it all again.
-    pub fn tell_executor(&mut self, open: Height, patience: Duration, fx: &mut Effects) {
+    pub fn tell_executor(
+        &mut self,
+        open: Height,
+        (near, patience): (Height, Duration),
+        fx: &mut Effects,
+    ) {
         self.untold.retain(|&peer, &mut (height, since)| {
-            let is_near = height < open + NEAR_BLOCKS;
+            let is_near = height < near;
             let tell =
                 height >= open && (!is_near || fx.reached(since.max(self.opened) + patience));
             if tell {

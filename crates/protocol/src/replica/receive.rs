@@ -255,7 +255,7 @@ impl Replica {
             if cx.take_batch(from, batch.clone()) {
                 return rounds.on_cut(cx);
             }
-            self.ahead.hold(from, &batch, rounds.vote_set.height, cx.limits);
+            self.ahead.hold(from, &batch, (rounds.vote_set.height, cx.tempo()), cx.limits);
         }
         if !cx.batch_store.fill(&batch, cx.limits) || is_pushed {
             return;

@@ -28,7 +28,7 @@ impl Replica {
             let committee = self.rounds.as_ref().map(|rounds| &rounds.vote_set.committee);
             // What is far ahead is dropped, so that a forged vote is soon found out.
             let is_asked = self.cx.sources.accepts(relay, origin)
-                && phase.height <= self.open_height() + FAR_BEHIND_BLOCKS
+                && phase.height <= self.open_height() + self.cx.tempo().heights(FAR_BEHIND_BLOCKS)
                 && is_relayed(phase.round);
             let is_awaited = |it: &Rounds| it.is_reassurance(relay, item, &self.cx);
             if committee.is_none_or(|committee| committee.member(origin).is_none())

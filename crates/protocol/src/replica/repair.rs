@@ -134,14 +134,9 @@ impl Repair {
         if cx.queues.is_stuck_since(asker, cx.fx.now.saturating_sub(cx.pacemaker.block)) {
             return;
         }
-        let served = self.served.entry((hash, name)).or_default();
-        if served.insert(asker) {
-            // More than a third cannot all be lying, so the lane did not send it to everyone.
-            let committee = &rounds.vote_set.committee;
-            let askers = committee.weight_of(served.iter().copied());
-            let is_withheld = !askers.is_under_a_third_of(committee.total_weight());
-            if is_withheld && Some(batch.lane()) != cx.me && !cx.is_backlogged() {
-                cx.health.on_withheld(batch.lane());
+        if self.served.entry((hash, name)).or_default().insert(asker) {
+            if Some(batch.lane()) != cx.me && !cx.is_backlogged() {
+                cx.health.on_asked(batch.lane(), asker, &rounds.vote_set.committee);
             }
             cx.fx.send(to(asker), Consensus::Batch(batch));
         }

@@ -50,13 +50,15 @@ impl Replica {
         let (cx, Some(rounds)) = (&mut self.cx, &self.rounds) else {
             return self.await_a_state();
         };
+        let [far, ahead, rejoining] =
+            [FAR_BEHIND_BLOCKS, AHEAD_BLOCKS, REJOINING_BLOCKS].map(|it| cx.tempo().heights(it));
         let stage = match self.returning.stage {
             // Only a node with a lane is sent batches.
             _ if cx.lane().is_none() => Stage::AtTheTip,
-            Stage::AtTheTip if claimed >= open + FAR_BEHIND_BLOCKS => Stage::Behind,
+            Stage::AtTheTip if claimed >= open + far => Stage::Behind,
             Stage::Behind if claimed <= open => Stage::Rejoining(open),
-            Stage::Rejoining(_) if claimed >= open + AHEAD_BLOCKS => Stage::Behind,
-            Stage::Rejoining(since) if open >= since + REJOINING_BLOCKS => Stage::AtTheTip,
+            Stage::Rejoining(_) if claimed >= open + ahead => Stage::Behind,
+            Stage::Rejoining(since) if open >= since + rejoining => Stage::AtTheTip,
             same => same,
         };
         cx.sources.set_behind(stage == Stage::Behind, &mut cx.fx);

@@ -134,7 +134,7 @@ pub const FAR_BEHIND_BLOCKS: u64 = 4;
 /// load fills to four fifths, it has by then made up for the blocks that it had missed.
 pub const REJOINING_BLOCKS: u64 = 24;
 /// Lanes have a backlog once their batches wait for this many block times. One is the usual wait.
-pub const BACKLOG_BLOCK_TIMES: u32 = 2;
+pub const BACKLOG_BLOCK_TIMES: u64 = 2;
 /// A backlog is remembered for this long, since an overload would come back as soon as it is forgotten.
 pub const BACKLOG_MEMORY_BLOCKS: u64 = 8;
 
