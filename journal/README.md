@@ -60,7 +60,8 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [keepers-word](keepers-word.md) | What a keeper must vouch for before a node prunes |
 | [scrub](scrub.md) | A node reads its disk back in the background |
 | [storage](storage.md), [indexes](indexes.md) | Files that are written once, and no key-value store |
-| [fair-queue](fair-queue.md) | One rule for the shares of lanes, clients and guests, and an admission window sized by delay |
+| [fair-queue](fair-queue.md) | One rule for the shares of lanes, clients and guests |
+| [credit](credit.md) | A node holds what blocks take from it in one wait, and sends a transfer again only when its batch is dead |
 | [overload](overload.md) | Why an overload collapsed, and why batches expired in one |
 | [serving](serving.md) | Guides into bodies, pushed statement pages, and queues in which payments pass reads |
 | [reference-index](reference-index.md) | Lasting references are found by hashed runs with filters, which beat fjall and redb |

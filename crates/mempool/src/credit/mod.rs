@@ -5,7 +5,7 @@
 //! nodes leave goes to busy ones. It is never less than its weight's share of what blocks take from all.
 //!
 //! Admission refuses what is beyond the credit. The lane sends all that admission takes, as fast as its
-//! [`Uplink`] has shown that it can.
+//! links have shown that they can take it.
 
 mod load;
 mod uplink;
