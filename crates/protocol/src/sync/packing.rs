@@ -59,7 +59,7 @@ impl PackedPiece {
         (self.rest_bytes == 0).then_some(&self.start.bytes)
     }
 
-    /// Appends the piece's bytes. The caller has bounded their [number](Self::unpacked_bytes).
+    /// Appends the piece's bytes. The caller has bounded their number.
     pub fn unpack_onto(&self, bytes: &mut Vec<u8>) -> Result<(), Rejection> {
         bytes.extend_from_slice(&self.start.bytes);
         let (start, length) = (bytes.len(), self.rest_bytes as usize);
