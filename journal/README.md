@@ -29,6 +29,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [entry-node](entry-node.md), [failover](failover.md) | Entry nodes check transfers in groups, and clients leave a silent node early |
 | [batch-files](batch-files.md) | Batches are written once, by their own thread, to a ring of files |
 | [early-opening](early-opening.md) | A height opens while the block before it is being synced, and signing waits for that |
+| [executing-ahead](executing-ahead.md) | No draft is executed on an uncommitted block, which would pay only beyond 200,000 payments a second |
 | [garbage](garbage.md) | A peer is read no faster than an honest lane needs |
 | [mesh](mesh.md), [addresses](addresses.md) | A full mesh over TLS, in which validators announce their addresses |
 | [check-reads-controls](check-reads-controls.md) | The fault check judges handovers and seats from the blocks' own messages |

@@ -33,3 +33,16 @@ A leader that has an earlier prepared block but lacks its batches pulls them fir
 | The replica frees each batch by name | One batch that a liar names at every height would pin its frame for ever |
 | The refusal in `signing.mark`, or in the chain's fence | The mark is not synced, so a power cut could lift the refusal. The fence only rises, and commands that move a record do not read it |
 | Bodies that point into the batches | A body leaves out dropped transfers, and sync, pruning and archives all rest on its bytes |
+
+## What it gains by itself
+
+Four validators of one core were offered 24,000 lattice payments a second for 6 s, over twice what they carry, by `keyturn-lab bench capacity --phases hold`.
+The machine was very busy, so only the bytes can be trusted closely. They are all that the nodes wrote, over the length of their files of bodies. Each row is one audited run.
+
+| | Bytes to disk for a byte of body | The signing record's thread, in ms a block |
+|---|---|---|
+| Release 0.4.1 | 2.70 | 126 |
+| This build with `batch_file = false` | 2.69 | 130 |
+| This build | **2.05** | **11** |
+
+At 7,000 a second, which they hold, it was 2.07, against 2.11 and 2.31 in two runs of 0.4.1.
