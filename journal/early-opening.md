@@ -21,6 +21,20 @@ So at most the tip is not durable, and a crash leaves what it could leave in 0.4
 
 `KEYTURN_TUNING="early_opening = false"` gives the old order, for comparison.
 
+## What it gains by itself
+
+These are ms from the commit certificate, in the median block and in the slowest tenth, from the timelines of four validators of one core on one busy machine. Each row is one audited run of `bench capacity --phases hold`.
+Without the change, a height would have opened at the second time.
+
+| Load | The next height opens | The block is stored |
+|---|---|---|
+| 7,000 lattice payments a second | 9; 16 | 23; 38 |
+| The same again | 12; 21 | 25; 45 |
+| 24,000 of those, an overload | 12; 62 | 39; 102 |
+| 130,000 in bulks of 16 | 22; 123 | 36; 155 |
+
+So a late block's cycle is about 14 ms shorter, and 27 in an overload. Its effect on clients' waits has not been measured.
+
 ## The option that was not taken
 
 The first plan let a node sign at the new height before the body was stored. It would sync the commit certificate into the signing record instead, and a start would redo the block from that and its batches.

@@ -158,3 +158,27 @@ Each cell has thousands offered a second, in the order tried, and the p99 in sec
 - At 400,000 in bulks, blocks committed 61 to 67 ms after they were due, yet the median wait was 650 to 760 ms, against about 400 for singles. The load also resent 110,000 to 610,000 payments a run.
   So the next place to look is the way into a batch and the way of the receipts, and not the commit.
 - Two overloads took 11 and 13 s to end, where earlier runs took 1 to 4. The lattice search shared their disk, and no run was made without it.
+
+## Release 0.5: batches keep their bytes
+
+The aim was 0.85, 0.75 and 0.6 of release 0.4.1's time for a lattice payment, an Ed25519 one, and one in a bulk of 16. **None is shown to be met.** The only build that was timed had no link-time optimisation.
+With `lto = "off"` it verified Ed25519 so much more slowly that it could not hold 0.4.1's rates, so it says nothing about those. For lattice payments it took 81 and 84 µs, where 0.4.1 took 79 to 85 for each that it answered.
+
+A batch now holds its encoding, and its long signatures are slices of that. So the option above that was not taken is taken: a relayed batch is copied out of its message once, and a body copies its signatures if they are under half of its batches' bytes.
+Passed transfers are verified on the verifier's threads, where there are several cores. Neither change was timed by itself.
+
+This is where 0.4.1's time goes, in µs a payment by `perf`, with four validators of one core on a busy EPYC with IFMA.
+
+| Thread | 7,000 lattice a second | 45,000 Ed25519, dated | 130,000 in bulks of 16, dated |
+|---|---|---|---|
+| The verifier | 40.9 | 4.2 | 0.44 |
+| Admission's checks, of a quarter of the payments | 15.4 | 2.6 | 0.29 |
+| The executor | 5.1 | 2.9 | 1.76 |
+| Links and the replica | 10.5 | 0.9 | 0.31 |
+| HTTP and matching receipts | 7.5 | 1.1 | 0.56 |
+| Writing batches and bodies | 5.0 | 0.5 | 0.23 |
+| Indexes and snapshots | 0.5 | 0.7 | 0.47 |
+| **All** | **85** | **13.0** | **4.1** |
+
+- **Bulks cannot reach 0.6 by fewer copies.** The links and the writes are an eighth of the time in all. SHA-256 in the executor is the largest function, at 9%, and no other has 4%.
+- An Ed25519 signature costs 10.5 µs at admission and 5.6 in a batch, probably because admission's runs are shorter. Closing that would save a tenth of a node, which is the largest single gain in sight.
