@@ -129,6 +129,17 @@ fn known_limit_a_transaction_meets_what_an_earlier_release_paid_in_mixed_case() 
 }
 
 #[test]
+#[should_panic(expected = "both have paid")]
+fn known_limit_a_payment_meets_a_transaction_whose_message_spelt_its_member_id_otherwise() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
+    let member = "<ClrSysMmbId><MmbId>ALDER</MmbId></ClrSysMmbId>";
+    assert_eq!(statuses(&gateway, &by_txid().replace("<BICFI>AAAADEFF</BICFI>", member)), "ACSC");
+    gateway.pay(&orders(&sandbox)("alder/TX-1", 100));
+    assert_eq!(balance(&sandbox), 900, "both have paid");
+}
+
+#[test]
 fn no_new_payment_asks_the_log_also_on_an_upgraded_network() {
     let (sandbox, net) = with_bank(&at_version(5, quick(1)));
     activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 6"));
