@@ -44,11 +44,14 @@ class Load:
     receiver: str
     kind: str
     per_message: int
+    is_dated: bool
 
     def request(self) -> bytes:
         if self.kind in PREFIXES:
             name = PREFIXES[self.kind] + os.urandom(16).hex()
-            path, body = "payments", f'{{"reference":"{name}","to":"{self.receiver}","amount":"1"}}'
+            fields: dict[str, object] = {"reference": name, "to": self.receiver, "amount": "1"}
+            fields |= {"created": int(time.time() * 1000)} if self.is_dated else {}
+            path, body = "payments", json.dumps(fields)
         else:
             head = HEAD.replace("<NbOfTxs>1<", f"<NbOfTxs>{self.per_message}<")
             each = (self._transaction() for _ in range(self.per_message))
@@ -230,6 +233,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=15, help="for each kind")
     parser.add_argument("--per-message", type=int, default=1, help="transactions in a pacs.008")
     parser.add_argument("--validators", type=int, default=4)
+    parser.add_argument("--dated", action="store_true", help="pay from a dated account")
     parser.add_argument("--upgraded", action="store_true", help="raise it from protocol version 5")
     parser.add_argument("--slow-node", action="store_true", help="one answers 0.8 s late")
     parser.add_argument("--proxy", action="store_true", help="reach one node, through nginx")
@@ -240,13 +244,16 @@ def main() -> None:
         os.chdir(scratch)
         os.environ.update(XDG_STATE_HOME=scratch, KEYTURN_NETWORK="net/network.json")
         nodes, port = ",".join(start_network(args, stack)), args.base_port + 90
+        keyturn(f"account new bank --suite classical {'--dated' * args.dated}")
+        keyturn("account open bank --from test:0 --amount 900000000")
+        keyturn("member key --from bank --no-publish")
         receiver = keyturn("account show test:1")["id"]
         Path("agents.csv").write_text(f"agent,account\nBBBBFRPP,{receiver}\n")
         options = (
             f"--listen 127.0.0.1:{port} --token-file token --currency EUR --directory agents.csv"
         )
         gateway = stack.enter_context(
-            running(f"keyturn gateway --from test:0 {options} --node {nodes}")
+            running(f"keyturn gateway --from bank {options} --node {nodes}")
         )
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         while True:
@@ -257,7 +264,9 @@ def main() -> None:
                 break
         token = Path("token").read_text().strip()
         for kind in args.kinds:
-            measure(args, Load(port, token, receiver, kind, args.per_message), gateway.pid)
+            measure(
+                args, Load(port, token, receiver, kind, args.per_message, args.dated), gateway.pid
+            )
         if args.proxy:
             print(f"the proxy refused {Path('nginx.log').read_text().count('limiting')} requests")
 
