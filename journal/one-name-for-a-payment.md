@@ -61,6 +61,11 @@ The last row did not hold at first. A gateway takes 20,000 open transactions, so
 The machine's load differed between these runs, and the last also had newer nodes, so they show no step's gain exactly. We first blamed the lock, and then the processor.
 At 8,000 a second half the cores were idle and all was paid in two blocks. Above that, the read after each claim probably made its transaction miss the next block.
 
+A dated account's gateway also searched its index once for each message, so that `reused` could say that nothing was sent. A message of one transaction now leaves that to its bulk.
+With `--dated`, on cores that were shared with other work, that took the share that was paid from 79% and 42% to all, at a p99 of 0.63 s with a UETR and 1.77 s with none. An earlier run of the old code paid 100% and 96%, at 3.1 and 12 s.
+
+No run was longer than 15 s. A search reads a page of each of the index's files for each spelling, so it costs more in an old account. That was not measured.
+
 ## The commitment
 
 | For the memo | Verdict |

@@ -78,6 +78,14 @@ struct Request {
     secret: Arc<MemberSecret>,
 }
 
+/// What all orders of one message share.
+#[derive(Clone, Copy)]
+struct Sending {
+    came: Instant,
+    /// Whether the message has only one transaction.
+    is_alone: bool,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Size {
     Short,
@@ -182,6 +190,10 @@ impl App {
         if let Some(cause) = objection.filter(|_| known.contains(&None)) {
             return Err(Refusal::malformed(cause));
         }
+        // The teller makes this check once for a whole bulk, and there is no other transaction to hold back.
+        if matches!(plan, [only] if only.action != Action::Cancel) {
+            return Ok(known);
+        }
         // One that has its outcome needs no check, which an index with a gap would fail.
         if self.require_none_dated(plan, &known).await.is_err() {
             known = self.ask_log(plan).await?;
@@ -260,14 +272,14 @@ impl App {
         plan: &mut [Instruction],
         mut known: Vec<Option<Known>>,
     ) -> Answer<Vec<Known>> {
-        let came = Instant::now();
+        let sending = Sending { came: Instant::now(), is_alone: plan.len() == 1 };
         while known.contains(&None) {
             let open = plan.iter_mut().zip(&mut known).filter(|(_, known)| known.is_none());
             let (mut cancelled, mut paid): (Vec<_>, Vec<_>) =
                 open.partition(|(it, _)| it.claim.is_none() && it.action == Action::Cancel);
             let ends = tokio::join!(
-                self.send_all(&mut paid, came),
-                self.send_in_waves(&mut cancelled, came)
+                self.send_all(&mut paid, sending),
+                self.send_in_waves(&mut cancelled, sending)
             );
             ends.0.and(ends.1)?;
         }
@@ -276,13 +288,13 @@ impl App {
 
     /// Each cancellation takes a signature, so with slow keys a request may end before all are signed.
     /// The waves that it has sent then stay done.
-    async fn send_in_waves(&self, mut rest: &mut [Open<'_>], came: Instant) -> Answer<()> {
+    async fn send_in_waves(&self, mut rest: &mut [Open<'_>], sending: Sending) -> Answer<()> {
         let mut size = FIRST_WAVE;
         while let Some(wave) =
             rest.split_off_mut(..size.min(rest.len())).filter(|it| !it.is_empty())
         {
             let start = Instant::now();
-            self.send_all(wave, came).await?;
+            self.send_all(wave, sending).await?;
             if start.elapsed() < QUICK_WAVE + 2 * self.light().block_time() {
                 size *= 4;
             }
@@ -291,9 +303,10 @@ impl App {
     }
 
     /// Sends each one's next order. It stays open if it needs another after that.
-    async fn send_all(&self, open: &mut [Open<'_>], came: Instant) -> Answer<()> {
-        let sends =
-            Vec::from_iter(open.iter().map(|(instruction, _)| self.send(instruction, came)));
+    async fn send_all(&self, open: &mut [Open<'_>], sending: Sending) -> Answer<()> {
+        let sends = Vec::from_iter(
+            open.iter().map(|(instruction, _)| self.send(instruction, sending.came)),
+        );
         let mut outrun = Vec::new();
         for (paid, (instruction, known)) in join_all(sends).await.into_iter().zip(open) {
             match (paid?, instruction.claim.take()) {
@@ -308,6 +321,9 @@ impl App {
                     **known = Some((reference, first));
                 }
                 (Paid::Refused(Error::Late), _) => instruction.expire(),
+                (Paid::Refused(error @ Error::Redated { .. }), _) if sending.is_alone => {
+                    return Err(self.refusal(error));
+                }
                 // Other transactions may be on their way. The resend is refused before it sends any.
                 (Paid::Refused(Error::Redated { .. }), _) => return Err(Refusal::undecided()),
                 (Paid::Refused(error), _) => return Err(Refusal::from(error).after_sending()),
