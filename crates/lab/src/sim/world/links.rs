@@ -1,10 +1,12 @@
 //! Links between processes, and the messages on them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{decode, encode};
+use keyturn_chain::encode;
 use keyturn_crypto::Keys;
+use keyturn_ledger::Batch;
 use keyturn_protocol::wiring::{self, LinkNotice};
 use keyturn_protocol::{Consensus, Dialect, Input, Message, Outgoing, Peer, To};
 
@@ -23,6 +25,8 @@ const GRACE: Duration = Duration::from_secs(30);
 pub struct Mesh {
     ends: BTreeMap<(usize, usize), End>,
     opened: u64,
+    /// The last batch that was sent, as a peer decodes it.
+    decoded: Option<Arc<Batch>>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -42,6 +46,13 @@ struct End {
 }
 
 impl Mesh {
+    /// Peers get what the node's own decoder makes of a batch, though it runs only once for all of them.
+    fn as_decoded(&mut self, batch: &Batch) -> Arc<Batch> {
+        self.decoded.take_if(|last| last.hash() != batch.hash());
+        let decode = || Batch::decode_first(&mut &batch.encoding()[..]).expect("a batch decodes");
+        self.decoded.get_or_insert_with(|| decode().into()).clone()
+    }
+
     fn ends_at(&self, machine: usize) -> impl Iterator<Item = (usize, &End)> {
         self.ends.range((machine, 0)..(machine + 1, 0)).map(|(&(_, far), end)| (far, end))
     }
@@ -231,7 +242,10 @@ impl Simulation {
     }
 
     /// Sends what a process asks to send.
-    pub(super) fn send(&mut self, from: usize, Outgoing { to, message }: Outgoing) {
+    pub(super) fn send(&mut self, from: usize, Outgoing { to, mut message }: Outgoing) {
+        if let Message::Consensus(Consensus::Batch(batch)) = &mut message {
+            *batch = self.mesh.as_decoded(batch);
+        }
         let receivers = self.receivers(from, to);
         if self.machines[from].is_honest() {
             let machine = &self.machines[from];
@@ -268,7 +282,7 @@ impl Simulation {
                 let arrival = self.keep_marks_behind_batches((from, to), message, arrival);
                 let message = match self.setup.schemes {
                     Schemes::StandIn | Schemes::FullSize => message.clone(),
-                    Schemes::Real => decode(&encode(message)).expect("a message decodes"),
+                    Schemes::Real => Message::decode(&encode(message)).expect("a message decodes"),
                 };
                 self.timeline.plan(arrival, Event::Deliver { from, to, link, message });
             }
