@@ -40,3 +40,47 @@ A draft now overtakes the batches that it names. A node whose data is only late 
 
 The peer answers twice: with the mark, and among its votes with word that the mark is on its way. Without that word a dead peer would look like a slow one. The question leaves a round trip before the pull is due, so a near peer's answer costs no time.
 A liar can say the word and keep the mark. That costs the time which a pull is allowed, 100 ms and twice the last block's cost, and at most a block time. Such a lane is then distrusted, and no longer asked.
+
+## What it gains
+
+These are predictions, and the simulator has misled before. Its two connections share one queue at the machine's link, and its threads have no priorities.
+The load is more than the network carries: `keyturn-lab predict power-cut --validators 64 --cores 4 --rate 12000 --accounts lattice --seconds 6 --crowded 10`. Each cell has seeds 1, 2 and 3.
+
+| | Median from a commit vote to the certificate, ms | Median wait, s | p99, s | Batches that a validator pulls a block |
+|---|---|---|---|---|
+| One connection and thread | 122; 253; 139 | 3.6; 5.0; 3.7 | 7.2; 9.0; 7.8 | 0.15; 0.14; 0.18 |
+| **Vote links and marks** | 133; 81; 94 | 4.2; 3.6; 2.6 | 9.3; 7.9; 5.9 | 0.16; 0.02; 0.42 |
+| Vote links and no marks | 63; 85; 61 | 2.9; 3.6; 2.8 | 6.3; 7.3; 5.6 | 0.58; 0.98; 0.63 |
+| Vote links and marks, with no `PUT_OFF` and no cost in `relay_silence` | 121; 92; 58 | 4.1; 4.9; 3.9 | 7.5; 9.5; 6.5 | 0.28; 0.45; 0.44 |
+
+- Vote links shorten the round of commit votes in two seeds of three. The waits overlap, so that gain is not established.
+- **Marks cut the pulls to a quarter, and did not shorten the wait.** It was shorter without them in all three seeds, clearly so in one. A stand-in may be quicker than a relay whose link is full. They stay, since a node whose own link is the slow one would otherwise fetch each block twice, and blame honest lanes. Their patience is the first thing to try on machines.
+- With 150 validators, before the credit and in one seed of 8 s, that round took 151 ms and then 119, and the p99 went from 8.5 to 4.8 s.
+- Under a light load the vote links cost a little: with `waves --seconds 24`, 150 validators of one core had a p99 of 867 ms and then 887. With `calm --validators 64 --seconds 4` it was 813 and 809.
+
+Real processes have run only once, side by side on a machine with a load average of 150 to 185, in a debug build: `bench migration --validators 4 --seconds 30 --no-waves --suite lattice --rate 1000 --accounts 2000 --round-trip-ms 80 --mbit 60 --mtu 9000`.
+The median wait and the p99 were 920 and 1,573 ms with one connection, and 942 and 1,585 with two. Nothing was lost. So that showed no gain. Those links dropped packets, and a second connection does not pass a queue in the network.
+
+## What stays
+
+A review had named four rules that vote links should make needless. None was deleted.
+
+| Rule | Why it stays |
+|---|---|
+| `PUT_OFF`, and the cost in `relay_silence` | Without both, the median wait was longer in two seeds of three, above. Votes and batches still share the cores and the machine's link |
+| `HEAVY_TICKS` | It keeps verifiers busy in a small committee, and has nothing to do with links. It was not measured again |
+| Votes that overtake batches in a link's queue | A peer of release 0.4.1 and a guest have one connection, and sync's requests need it too |
+
+Lower priorities for other threads, and pacing, were not tried.
+
+## With 500 validators
+
+This is calculated, and was not run. A node has 499 more sockets, and makes 499 more handshakes at its start, which take about 0.25 s. It calls 16 peers in each tenth of a second, so that is spread over 3 s at most.
+Both connections are pinged every 16 to 32 s. That is about 80 more small messages a second, beside the 600 that [499 machines sent](one-core.md#499-validators), and it halves the time for which the way to a peer is quiet.
+The vote connection of a new link is pinged three times in its first 8 s. None of this should move the stalls of that run, whose cause is not known.
+
+## What failed
+
+- **The data thread's decoder dropped a rekey's proof,** since it built each transfer with a function that erases that. The entry node then executed its own batch differently from its peers, and stopped.
+  No seed could see it, since simulated peers shared the sender's batch. They now get what the decoder makes of it, and three stories of rekeys fail with that bug.
+- A stand-in that was asked only after a liar's mark had stalled was asked at the same moment as the block was pulled. That doubled the pulls: 1,842 batches in 100 blocks, against 986 with no marks. The pull now waits for the stand-in, and it was 1,121.

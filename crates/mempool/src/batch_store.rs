@@ -20,7 +20,7 @@ pub fn short(hash: Hash) -> u64 {
 /// A batch that no block has named this many heights after its own is dropped, at the usual [`Tempo`].
 pub const BATCH_LIFE: u64 = 2;
 /// What waits of one lane from one link: the ticks of a batch's life, and control messages.
-pub const MAX_WAITING: usize = 16;
+const MAX_WAITING: usize = 16;
 
 /// A batch that no committed block names.
 #[derive(Debug)]
@@ -48,10 +48,10 @@ impl Lane {
         *link == batch.lane() || self.vouched.contains(&short(batch.hash()))
     }
 
-    /// Whether the allowance of this lane on `link` takes `more` batches.
-    fn has_room(&self, link: ValidatorId, more: usize, limits: Limits) -> bool {
+    /// Whether fewer than `most` batches of this lane wait from `link`, within its bytes.
+    fn has_room(&self, link: ValidatorId, most: usize, limits: Limits) -> bool {
         let brought = || self.waiting.iter().filter(|it| it.link == link);
-        brought().count() + more <= MAX_WAITING
+        brought().count() < most
             && brought().map(|it| it.batch.bytes() as usize).sum::<usize>() <= limits.lane()
     }
 }
@@ -77,11 +77,18 @@ pub struct BatchStore {
     pub last_block_cost: Duration,
     pub ration: Ration,
     pub tempo: Tempo,
+    /// The batches that a lane sends a block, if a benchmark has set that.
+    pub ticks: usize,
 }
 
 impl BatchStore {
     pub fn life(&self) -> u64 {
         self.tempo.heights(BATCH_LIFE)
+    }
+
+    /// What may wait of one lane from one link.
+    pub fn most_waiting(&self) -> usize {
+        MAX_WAITING.max(4 * self.ticks)
     }
 
     pub fn get(&self, hash: &Hash) -> Option<&Arc<Batch>> {
@@ -109,6 +116,7 @@ impl BatchStore {
         if height.0.abs_diff(self.open.0) > self.life() || batch.bytes() as usize > limits.batch() {
             return false;
         }
+        let most = self.most_waiting();
         let lane = self.lanes.entry(batch.lane()).or_default();
         let is_later = height > lane.cut;
         lane.cut = lane.cut.max(height);
@@ -120,7 +128,7 @@ impl BatchStore {
             copy.filter(|_| is_direct).into_iter().for_each(|it| it.link = link);
             return false;
         }
-        if !lane.has_room(link, 1, limits) {
+        if !lane.has_room(link, most, limits) {
             return false;
         }
         lane.waiting.push(Waiting { batch: batch.clone(), link, since: now });
@@ -129,7 +137,7 @@ impl BatchStore {
     }
 
     pub fn vouch(&mut self, lane: ValidatorId, mut batches: Vec<u64>) {
-        batches.truncate(MAX_WAITING);
+        batches.truncate(self.most_waiting());
         self.lanes.entry(lane).or_default().vouched = batches;
     }
 
@@ -248,7 +256,9 @@ impl BatchStore {
     /// Whether peers would still take a tick's batches from this node's `lane`, even if they are a
     /// block behind.
     pub fn has_room(&self, lane: ValidatorId, limits: Limits) -> bool {
-        self.lanes.get(&lane).is_none_or(|it| it.has_room(lane, MAX_WAITING / 4, limits))
+        self.lanes
+            .get(&lane)
+            .is_none_or(|it| it.has_room(lane, self.most_waiting() * 3 / 4 + 1, limits))
     }
 
     /// Whether a leader may be leaving a batch out until it hears who holds it.

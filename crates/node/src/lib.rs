@@ -19,4 +19,4 @@ pub use home::{Config, Home, HomeError};
 pub use keyturn_protocol::Standing;
 pub use keyturn_serve::process::{Memory, reserve_log_until_exit};
 pub use listen::listen;
-pub use runtime::run;
+pub use runtime::{parse_tuning, run};

@@ -40,6 +40,7 @@ use net::Net;
 use post::Post;
 use record::SharedRecord;
 use reload::Reload;
+pub use tuning::parse as parse_tuning;
 use watch::Watch;
 use workers::Parts;
 

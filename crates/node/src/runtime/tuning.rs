@@ -16,7 +16,7 @@ pub fn from_environment() -> Result<Tuning> {
     }
 }
 
-fn parse(fields: &str) -> Result<Tuning> {
+pub fn parse(fields: &str) -> Result<Tuning> {
     Ok(Tuning::deserialize(toml::de::ValueDeserializer::parse(&format!("{{{fields}}}"))?)?)
 }
 

@@ -31,6 +31,30 @@ pub struct Neighbour {
     pub is_prompt: bool,
 }
 
+/// What a validator chooses its relays by.
+#[derive(Debug)]
+pub struct Standpoint {
+    pub me: ValidatorId,
+    /// If not, it takes every vote from its signer, since it has to hear how far each of its peers is.
+    pub votes: bool,
+    pub near: Vec<Neighbour>,
+    /// How many neighbours take one relay.
+    pub places: usize,
+}
+
+/// Which batches a node wants.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Need {
+    #[default]
+    Usual,
+    /// It is far behind. With batches beside sync, each transfer would cross its link twice, and it would
+    /// gain on the chain only while the load takes under half of that link.
+    NoBatches,
+    /// It has just reached the tip. Relays bring it what it has missed of the open height, which it would
+    /// otherwise pull, and spare every lane a far copy.
+    MissedBatches,
+}
+
 #[derive(Debug)]
 struct Relay {
     id: ValidatorId,
@@ -68,8 +92,8 @@ struct Expected {
 pub struct Sources {
     columns: Columns,
     open: Height,
-    /// Whether this node is too far behind to use batches. Sync brings it their transfers.
-    is_behind: bool,
+    need: Need,
+    standpoint: Option<Standpoint>,
     /// The peers that can relay, each with what it was last asked for.
     asked: BTreeMap<ValidatorId, Feed>,
     /// Each column's relay.
@@ -103,23 +127,37 @@ impl Sources {
             self.on_unlinked(peer, fx);
         }
         self.asked.entry(peer).or_insert(Feed::Start);
-        if self.is_behind && *feed == Feed::Start {
+        if self.is_behind() && *feed == Feed::Start {
             self.ask_for_plan(|_| true, fx);
         }
     }
 
     pub fn is_behind(&self) -> bool {
-        self.is_behind
+        self.need == Need::NoBatches
     }
 
-    /// A node that is behind asks for votes alone. With batches too, each transfer would cross its link
-    /// twice, and it would gain on the chain only while the load takes under half of that link.
-    pub fn set_behind(&mut self, is_behind: bool, fx: &mut Effects) {
-        if std::mem::replace(&mut self.is_behind, is_behind) != is_behind {
-            let relays = std::mem::take(&mut self.relays);
-            self.former.extend(relays.into_values().map(|relay| relay.id));
+    pub fn set_need(&mut self, need: Need, fx: &mut Effects) {
+        let was_behind = self.is_behind();
+        self.need = need;
+        if self.is_behind() != was_behind {
+            let relays = if need == Need::MissedBatches { self.choose() } else { BTreeMap::new() };
+            let last = std::mem::replace(&mut self.relays, relays);
+            self.former.extend(last.into_values().map(|relay| relay.id));
             self.ask_for_plan(|_| true, fx);
         }
+    }
+
+    fn votes(&self) -> bool {
+        self.standpoint.as_ref().is_some_and(|it| it.votes)
+    }
+
+    /// This node's standpoint, if it takes relays.
+    fn chooser(&self) -> Option<&Standpoint> {
+        self.standpoint.as_ref().filter(|it| match self.need {
+            Need::Usual => it.votes,
+            Need::NoBatches => false,
+            Need::MissedBatches => true,
+        })
     }
 
     pub fn on_unlinked(&mut self, peer: ValidatorId, fx: &mut Effects) {
@@ -181,13 +219,11 @@ impl Sources {
         *until = (self.open + blocks).max(*until);
     }
 
-    /// Chooses the relays for a height, each of which has so many `places`. With no `voter` it takes all
-    /// directly, since a node that is catching up has to hear how far each of its peers is.
+    /// Chooses the relays for a height.
     pub fn advance(
         &mut self,
         (open, columns): (Height, Columns),
-        voter: Option<ValidatorId>,
-        (near, places): (&[Neighbour], usize),
+        standpoint: Option<Standpoint>,
         fx: &mut Effects,
     ) {
         (self.open, self.columns, self.awaited) = (open, columns, None);
@@ -200,11 +236,11 @@ impl Sources {
             }
         }
         self.shunned.retain(|_, until| *until > open);
-        let voter = voter.filter(|_| !self.is_behind);
-        let relays = voter.map(|me| self.choose(me, near, places)).unwrap_or_default();
+        self.standpoint = standpoint;
+        let (takes_relays, relays) = (self.chooser().is_some(), self.choose());
         let last = std::mem::replace(&mut self.relays, relays);
         let is_outgoing = |(column, relay): &(&u32, &Relay)| {
-            voter.is_some()
+            takes_relays
                 && !relay.has_failed
                 && !self.shunned.contains_key(&relay.id)
                 && !self.relays.contains_key(column)
@@ -216,7 +252,10 @@ impl Sources {
 
     /// Neighbours take a column's members among them in turn, so that each has as many to serve. Their
     /// views of each other keep changing, so they deal the relays anew only now and then.
-    fn choose(&self, me: ValidatorId, near: &[Neighbour], places: usize) -> BTreeMap<u32, Relay> {
+    fn choose(&self) -> BTreeMap<u32, Relay> {
+        let Some(&Standpoint { me, ref near, places, .. }) = self.chooser() else {
+            return BTreeMap::new();
+        };
         let mut fit = BTreeMap::<_, Vec<_>>::new();
         for &Neighbour { id, is_prompt } in near {
             let can_relay = self.asked.contains_key(&id) && !self.shunned.contains_key(&id);
@@ -258,8 +297,9 @@ impl Sources {
         for (&peer, asked) in all.iter_mut().filter(|(id, _)| columns(self.columns.column(**id))) {
             let feed = match self.relay_of(peer) {
                 Some(relay) if relay == peer => self.column_feed(self.columns.column(peer)),
-                Some(_) => Feed::Nothing,
-                None if self.is_behind => Feed::Votes,
+                Some(_) if self.votes() => Feed::Nothing,
+                Some(_) => Feed::Votes,
+                None if self.is_behind() => Feed::Votes,
                 None if self.outgoing.contains(&peer) && self.former.contains(&peer) => {
                     self.column_feed(self.columns.column(peer))
                 }

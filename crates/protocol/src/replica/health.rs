@@ -49,7 +49,7 @@ impl Health {
         self.records.get(&id).is_some_and(test)
     }
 
-    /// Whether its votes do not keep coming well after the quorum's.
+    /// Whether its votes do not keep coming well after most others.
     pub fn is_prompt(&self, id: ValidatorId) -> bool {
         let (late, of_last) = LATE_OF_LAST;
         !self.holds(id, |record| (record.late & ((1 << of_last) - 1)).count_ones() >= late)
@@ -82,7 +82,7 @@ impl Health {
     }
 
     /// Votes of `height` are late after `deadline`. Only the first call for a height counts.
-    pub fn saw_quorum(&mut self, height: Height, deadline: Duration) {
+    pub fn expect_votes(&mut self, height: Height, deadline: Duration) {
         if self.deadline.is_none() && height > self.judged {
             self.deadline = Some((height, deadline));
         }

@@ -337,6 +337,7 @@ impl Replica {
         self.cx.tuning = tuning;
         self.cx.recording = Recording::new(tuning);
         self.flow = Flow::new(tuning);
+        self.cx.batch_store.ticks = tuning.ticks.unwrap_or_default().min(8) as usize;
         self
     }
 

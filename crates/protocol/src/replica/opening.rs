@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
+use keyturn_chain::Height;
 use keyturn_consensus::Input as CoreInput;
 use keyturn_mempool::{Limits, Tempo};
 
-use super::Replica;
 use super::check::Unchecked;
 use super::flow::Closed;
 use super::marks::Patience;
@@ -13,7 +13,8 @@ use super::repair::Repair;
 use super::rounds::Rounds;
 use super::time_lag::Step;
 use super::tuning::{BATCH_MARGIN, REMIND_BLOCKS, pull_retry, relay_wait};
-use crate::broadcast::Neighbour;
+use super::{Context, Replica};
+use crate::broadcast::{Neighbour, Standpoint};
 use crate::{Peer, Record, Task, Tip, To};
 
 impl Replica {
@@ -83,12 +84,8 @@ impl Replica {
             for_mark: pull_retry(cx.batch_store.last_block_cost).min(cx.pacemaker.block),
         }));
         self.ticks.advance(open, &expired, &mut self.flow, cx);
-        let reach = cx.tuning.reach(cx.peers.one_way());
-        let near = cx.peers.live(open).filter(|(_, round_trip)| *round_trip <= reach);
-        let near = near.map(|(id, _)| Neighbour { id, is_prompt: cx.health.is_prompt(id) });
-        let voter = cx.me.filter(|_| cx.core.is_voting());
-        let places = cx.columns.places_of_a_relay(cx.has_heavy_blocks());
-        cx.sources.advance((open, cx.columns), voter, (&Vec::from_iter(near), places), &mut cx.fx);
+        let standpoint = cx.standpoint(open);
+        cx.sources.advance((open, cx.columns), standpoint, &mut cx.fx);
         // An old block tells how far this node is behind, and not how far the chain's time is.
         if let Some(step) = step.filter(|_| self.has_caught_up() && self.claimed_height() < open)
             && let Some(wall_ms) = self.cx.clocks.trusted_ms(self.cx.fx.now)
@@ -135,5 +132,20 @@ impl Replica {
                 (Record::Block(_) | Record::Signed(_), _) => {}
             }
         }
+    }
+}
+
+impl Context {
+    /// A node that is no validator takes no relays.
+    fn standpoint(&self, open: Height) -> Option<Standpoint> {
+        let reach = self.tuning.reach(self.peers.one_way());
+        let near = self.peers.live(open).filter(|(_, round_trip)| *round_trip <= reach);
+        let near = near.map(|(id, _)| Neighbour { id, is_prompt: self.health.is_prompt(id) });
+        Some(Standpoint {
+            me: self.me?,
+            votes: self.core.is_voting(),
+            near: near.collect(),
+            places: self.columns.places_of_a_relay(self.has_heavy_blocks()),
+        })
     }
 }

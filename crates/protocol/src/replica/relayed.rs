@@ -1,6 +1,7 @@
 //! Takes in what relays bring, and what peers ask of this node as a relay.
 
 use keyturn_chain::{Ballot, ValidatorId, Vote};
+use keyturn_mempool::AHEAD_BLOCKS;
 
 use super::Replica;
 use super::check::Proposed;
@@ -27,8 +28,9 @@ impl Replica {
             let (origin, phase) = (item.origin(), item.phase());
             let committee = self.rounds.as_ref().map(|rounds| &rounds.vote_set.committee);
             // What is far ahead is dropped, so that a forged vote is soon found out.
+            let reach = if phase.step == Step::Batch { AHEAD_BLOCKS } else { FAR_BEHIND_BLOCKS };
             let is_asked = self.cx.sources.accepts(relay, origin)
-                && phase.height <= self.open_height() + self.cx.tempo().heights(FAR_BEHIND_BLOCKS)
+                && phase.height <= self.open_height() + self.cx.tempo().heights(reach)
                 && is_relayed(phase.round);
             let is_awaited = |it: &Rounds| it.is_reassurance(relay, item, &self.cx);
             if committee.is_none_or(|committee| committee.member(origin).is_none())

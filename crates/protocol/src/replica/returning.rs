@@ -10,6 +10,7 @@ use keyturn_mempool::AHEAD_BLOCKS;
 
 use super::Replica;
 use super::tuning::{FAR_BEHIND_BLOCKS, REJOINING_BLOCKS};
+use crate::broadcast::Need;
 use crate::{Purpose, Task};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -40,7 +41,7 @@ impl Replica {
             && cx.peers.validators().any(|(_, link)| link.since + patience <= cx.fx.now)
         {
             self.returning.stage = Stage::Behind;
-            cx.sources.set_behind(true, &mut cx.fx);
+            cx.sources.set_need(Need::NoBatches, &mut cx.fx);
         }
     }
 
@@ -61,7 +62,12 @@ impl Replica {
             Stage::Rejoining(since) if open >= since + rejoining => Stage::AtTheTip,
             same => same,
         };
-        cx.sources.set_behind(stage == Stage::Behind, &mut cx.fx);
+        let need = match stage {
+            Stage::Behind => Need::NoBatches,
+            Stage::Rejoining(_) if cx.tuning.has_early_relays() => Need::MissedBatches,
+            Stage::Rejoining(_) | Stage::AtTheTip => Need::Usual,
+        };
+        cx.sources.set_need(need, &mut cx.fx);
         cx.relies_on_sync = stage != Stage::AtTheTip && claimed >= open;
         let last_to_fetch = matches!(stage, Stage::Rejoining(_)).then(|| {
             // A draft whose batches are all here is most likely the block, but its leader may lie.

@@ -69,14 +69,14 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     columns: Option<u32>,
     /// The batches that a lane sends a block [default: as a node chooses]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=4))]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=8))]
     ticks: Option<u32>,
     /// What a lane sends itself in a tick before it passes transfers on [default: as a node chooses]
     #[arg(long, value_name = "BYTES")]
     keeps: Option<std::num::NonZeroUsize>,
-    /// Let votes share their connections and thread with batches
-    #[arg(long)]
-    no_vote_links: bool,
+    /// Switches of the path, as in a node's KEYTURN_TUNING, such as "vote_links = false"
+    #[arg(long, value_name = "FIELDS", default_value = "", value_parser = keyturn_node::parse_tuning)]
+    tuning: Tuning,
     #[arg(long, value_name = "K", default_value_t = 1)]
     seed: u64,
     /// How many threads simulate each of the four regions. More than one pays only on idle cores
@@ -109,11 +109,10 @@ impl Args {
                 columns: self
                     .relays_from
                     .filter(|least| usual.validators() < *least)
-                    .map_or(self.columns, |_| Some(1)),
-                ticks: self.ticks,
-                keeps: self.keeps.map(usize::from),
-                vote_links: Some(!self.no_vote_links),
-                ..Tuning::default()
+                    .map_or(self.columns.or(self.tuning.columns), |_| Some(1)),
+                ticks: self.ticks.or(self.tuning.ticks),
+                keeps: self.keeps.map(usize::from).or(self.tuning.keeps),
+                ..self.tuning
             },
             traced: self.trace,
             bulk: self.bulk.into(),
