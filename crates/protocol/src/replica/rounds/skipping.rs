@@ -12,7 +12,7 @@ use crate::effects::to;
 use crate::replica::Context;
 use crate::replica::peers::Link;
 use crate::replica::tuning::{
-    PATIENT_BLOCKS, cut_patience, draft_patience, silence, work_allowance,
+    PATIENT_BLOCKS, cut_patience, draft_patience, overdue_after, silence, work_allowance,
 };
 use crate::{Consensus, Event};
 
@@ -95,11 +95,15 @@ impl Rounds {
         let has_not_cut = !cx.batch_store.has_cut(leader, self.vote_set.height)
             && cx.sources.would_have_its_cut(leader);
         let usual = cx.pacemaker.to_proposal.typical();
-        let patience = match has_not_cut {
-            true => cut_patience(usual, cx.lead),
-            false => draft_patience(usual, cx.lead),
+        let overdue = overdue_after(cx.pacemaker.block);
+        let (patience, most_for_work) = match has_not_cut {
+            true => (cut_patience(usual, cx.lead), overdue),
+            false => (draft_patience(usual, cx.lead), 2 * overdue),
         };
-        if !self.is_overdue(self.starts + patience, cx) {
+        // A leader cuts and drafts without waiting for all that it has to verify, and more comes meanwhile.
+        let for_work = |cx: &Context| work_allowance(cx.waiting_cost(&self.vote_set.committee));
+        let time = self.starts + patience;
+        if !(cx.fx.reached(time) && cx.fx.reached(time + for_work(cx).min(most_for_work))) {
             return false;
         }
         let silent = cx.batch_store.silent().filter(|lane| cx.health.is_sound(*lane)).count();
