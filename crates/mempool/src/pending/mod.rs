@@ -17,24 +17,16 @@ use keyturn_ledger::{Batch, Block};
 use crate::credit::Load;
 use crate::{BatchStore, Limits, OfferName};
 
-/// What peers have lost this often stays in this node's own lane, so that they cannot censor it.
-const MAX_LOSSES: u8 = 2;
-
 #[derive(Debug)]
 struct Entry {
     transfer: Transfer,
     load: Load,
     since: Duration,
-    losses: u8,
 }
 
 impl Entry {
     fn name(&self) -> OfferName {
         OfferName::of(&self.transfer)
-    }
-
-    fn note_loss(&mut self, counts: bool) {
-        self.losses = self.losses.saturating_add(counts.into());
     }
 }
 
@@ -93,8 +85,6 @@ pub struct Passing {
     pub left_at: Height,
     /// The height whose block should hold them. A node with no lane gets no batches, and cannot tell.
     pub due: Option<Height>,
-    /// Until when the peer may say that it has no room, at no cost to the transfers' later tries.
-    pub declinable_until: Duration,
 }
 
 #[derive(Debug)]
@@ -130,8 +120,8 @@ pub struct Settled {
     pub losers: Vec<ValidatorId>,
 }
 
-fn entries(transfers: Vec<Transfer>, since: Duration, losses: u8) -> impl Iterator<Item = Entry> {
-    let entry = move |transfer| Entry { load: Load::of(&transfer), transfer, since, losses };
+fn entries(transfers: Vec<Transfer>, since: Duration) -> impl Iterator<Item = Entry> {
+    let entry = move |transfer| Entry { load: Load::of(&transfer), transfer, since };
     transfers.into_iter().map(entry)
 }
 
@@ -142,7 +132,7 @@ fn names<'a>(batches: impl Iterator<Item = &'a Arc<Batch>>) -> HashSet<OfferName
 impl Pending {
     /// Takes what this node's clients send. Admission bounds it.
     pub fn offer(&mut self, transfers: Vec<Transfer>, now: Duration, limits: Limits) {
-        self.fresh.extend(entries(transfers, now, 0), 2 * limits.block);
+        self.fresh.extend(entries(transfers, now), 2 * limits.block);
     }
 
     /// Takes what has had no outcome for some blocks. Most of that is just slow. Only what this node has
@@ -165,7 +155,7 @@ impl Pending {
         }
         let known = HashSet::<_>::from_iter(self.all().map(Entry::name));
         transfers.retain(|it| !known.contains(&OfferName::of(it)));
-        self.again.extend(entries(transfers, now, MAX_LOSSES - 1), 2 * limits.block);
+        self.again.extend(entries(transfers, now), 2 * limits.block);
         losers
     }
 
@@ -215,7 +205,7 @@ impl Pending {
             self.carried.push_back((self.open, Line::default()));
         }
         let (_, line) = self.carried.back_mut().expect("it has just been added");
-        line.extend(entries(transfers, Duration::ZERO, 0), line.bytes + room);
+        line.extend(entries(transfers, Duration::ZERO), line.bytes + room);
     }
 
     pub fn carried_bytes(&self) -> usize {
@@ -240,38 +230,33 @@ impl Pending {
 
     /// The bytes that may be passed, if the lane sends `keeps` bytes in its next tick.
     pub fn excess(&self, keeps: usize, limits: Limits) -> usize {
-        let again: usize = self.spare_again(keeps, limits).map(|(_, it)| it.load.bytes).sum();
-        again + self.fresh.bytes.saturating_sub(keeps.saturating_sub(self.again.bytes))
+        let spare = self.again.entries.range(self.staying(keeps, limits)..);
+        let fresh = self.fresh.bytes.saturating_sub(keeps.saturating_sub(self.again.bytes));
+        fresh + spare.map(|it| it.load.bytes).sum::<usize>()
     }
 
-    /// What has been sent before is safest in this node's own lane. But after many peers have died at once,
-    /// it would wait there for many blocks.
-    fn spare_again(&self, keeps: usize, limits: Limits) -> impl Iterator<Item = (usize, &Entry)> {
-        let mut stays = if keeps == 0 { 0 } else { limits.share };
-        let is_staying = move |(_, it): &(_, &Entry)| {
-            let had_room = stays > 0;
-            stays = stays.saturating_sub(it.load.bytes);
+    /// How many of those that have been sent before stay in this node's own lane: the oldest, so that no
+    /// peer can censor them. After many peers have died at once, the rest would wait there for many blocks.
+    fn staying(&self, keeps: usize, limits: Limits) -> usize {
+        let mut room = if keeps == 0 { 0 } else { limits.share };
+        if self.again.bytes <= room {
+            return self.again.entries.len();
+        }
+        let fits = |it: &&Entry| {
+            let had_room = room > 0;
+            room = room.saturating_sub(it.load.bytes);
             had_room
         };
-        let entries = (self.again.bytes > stays).then_some(&self.again.entries).into_iter();
-        let rest = entries.flatten().enumerate().skip_while(is_staying);
-        rest.filter(move |(_, it)| keeps == 0 || it.losses < MAX_LOSSES)
+        self.again.entries.iter().take_while(fits).count()
     }
 
     /// The oldest transfers that may be passed, until they take `room` bytes. The newest stay, since a
     /// tick may be too near for another hop.
     pub fn take_to_pass(&mut self, mut room: usize, keeps: usize, limits: Limits) -> Parcel {
-        let fits = |(_, it): &(_, &Entry)| {
-            let had_room = room > 0;
-            room = room.saturating_sub(it.load.bytes);
-            had_room
-        };
-        let places =
-            Vec::from_iter(self.spare_again(keeps, limits).take_while(fits).map(|it| it.0));
-        let taken = places.into_iter().rev().filter_map(|at| self.again.entries.remove(at));
-        let mut parcel = Parcel(taken.collect());
-        parcel.0.reverse();
-        self.again.bytes -= parcel.bytes();
+        let (mut parcel, staying) = (Parcel::default(), self.staying(keeps, limits));
+        let stay = Vec::from_iter(self.again.entries.drain(..staying));
+        self.again.take(&mut room, &mut parcel.0);
+        stay.into_iter().rev().for_each(|it| self.again.entries.push_front(it));
         self.fresh.take(&mut room, &mut parcel.0);
         parcel
     }
@@ -282,11 +267,10 @@ impl Pending {
     }
 
     /// Takes back the pass that begins with `first`, for which `peer` has no room. Says whether there is one.
-    pub fn on_declined(&mut self, peer: ValidatorId, first: OfferName, now: Duration) -> bool {
+    pub fn on_declined(&mut self, peer: ValidatorId, first: OfferName) -> bool {
         let is_it = |it: &Pass| it.passing.peer == peer && it.first == Some(first);
         let Some(at) = self.passes.iter().position(is_it) else { return false };
-        let Pass { passing, mut entries, .. } = self.passes.remove(at);
-        entries.iter_mut().for_each(|it| it.note_loss(now > passing.declinable_until));
+        let Pass { entries, .. } = self.passes.remove(at);
         self.line_up_again(entries);
         true
     }
@@ -340,15 +324,14 @@ impl Pending {
             pass.is_answered |= store.is_loaded(peer);
             // A peer that has died cannot vouch for its last batches.
             let is_silent = open >= due + next && !store.has_cut(peer, due) && !has_voted(peer);
-            let is_overdue = open >= due + if pass.is_answered { store.life() } else { next };
+            let is_overdue = open >= due + if pass.is_answered { store.life() + 1 } else { next };
             // A liar could put them in batch after batch that only this node gets.
-            let is_last = open > due + store.life();
+            let is_last = open > due + store.life() + 1;
             let is_dead = |it: &mut Entry| {
                 is_silent || is_last || (is_overdue && !waiting.contains(&it.name()))
             };
             let before = lost.len();
             lost.extend(pass.entries.extract_if(.., is_dead));
-            lost[before..].iter_mut().for_each(|it| it.note_loss(true));
             settled.losers.extend((lost.len() > before && is_overdue).then_some(peer));
         }
         self.passes.retain(|it| !it.entries.is_empty());

@@ -66,8 +66,7 @@ impl Lane {
     fn pass(&mut self) -> Vec<u8> {
         let (parcel, open) = (self.pending.take_to_pass(ALL, 1, self.limits), self.pending.open);
         let passed = numbers(&parcel);
-        let passing =
-            Passing { peer: PEER, left_at: open, due: Some(open), declinable_until: self.now };
+        let passing = Passing { peer: PEER, left_at: open, due: Some(open) };
         self.pending.note_passed(passing, parcel);
         passed
     }
@@ -136,6 +135,7 @@ fn a_pass_is_owed_by_its_peer_while_a_live_batch_holds_it() {
     let mut lane = Lane::new();
     lane.offer([1, 2, 3]);
     lane.pass();
+    lane.commit_beside_a_busy_peer();
     let late = lane.cut(PEER, payments([1, 2]));
     assert_eq!([(); 2].map(|()| lane.commit_beside_a_busy_peer().losers), [vec![], vec![PEER]]);
     lane.remind([1, 2, 3]);
@@ -148,7 +148,7 @@ fn a_peer_cannot_keep_a_pass_alive_in_batches_that_no_block_takes() {
     let mut lane = Lane::new();
     lane.offer([1]);
     lane.pass();
-    for _ in 0..=BATCH_LIFE {
+    for _ in 0..BATCH_LIFE + 2 {
         lane.cut(PEER, payments([1]));
         lane.commit(&[]);
     }
@@ -156,30 +156,25 @@ fn a_peer_cannot_keep_a_pass_alive_in_batches_that_no_block_takes() {
 }
 
 #[test]
-fn only_the_excess_of_what_was_lost_is_passed_again_and_only_once() {
+fn the_oldest_of_what_was_lost_stay_and_only_the_rest_is_passed_again() {
     let mut lane = Lane::new();
     lane.offer(1..=6);
-    let passed = [(); 3].map(|()| {
+    let passed = [(); 2].map(|()| {
         let passed = lane.pass();
-        (0..BATCH_LIFE).for_each(|_| _ = lane.commit_beside_a_busy_peer());
+        (0..=BATCH_LIFE).for_each(|_| _ = lane.commit_beside_a_busy_peer());
         passed
     });
-    assert_eq!(passed, [vec![1, 2, 3, 4, 5, 6], vec![3, 4, 5, 6], vec![]]);
+    assert_eq!(passed, [vec![1, 2, 3, 4, 5, 6], vec![3, 4, 5, 6]]);
     assert_eq!(lane.send().1, [1, 2, 3, 4, 5, 6]);
 }
 
 #[test]
-fn a_prompt_refusal_costs_a_transfer_no_try_and_a_late_one_does() {
-    for (delay, tries) in [(0, 5), (1, 2)] {
-        let mut lane = Lane::new();
-        lane.offer(1..=3);
-        let is_passed = |_: &u8| {
-            let first = payments(lane.pass()).first().map(OfferName::of);
-            let now = lane.now + Duration::from_millis(delay);
-            first.is_some_and(|first| lane.pending.on_declined(PEER, first, now))
-        };
-        assert_eq!((0..5).take_while(is_passed).count(), tries);
-    }
+fn a_declined_pass_is_back_in_line_at_once_and_only_by_its_own_peers_word() {
+    let mut lane = Lane::new();
+    lane.offer([1, 2]);
+    let first = OfferName::of(&payments(lane.pass())[0]);
+    assert_eq!([ME, PEER].map(|peer| lane.pending.on_declined(peer, first)), [false, true]);
+    assert_eq!(lane.send().1, [1, 2]);
 }
 
 #[test]

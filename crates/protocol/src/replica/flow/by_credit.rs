@@ -64,8 +64,8 @@ impl Design for ByCredit {
         self.pending.carry(transfers, cx.limits);
     }
 
-    fn on_declined(&mut self, peer: ValidatorId, first: OfferName, cx: &Context) {
-        if self.pending.on_declined(peer, first, cx.fx.now) {
+    fn on_declined(&mut self, peer: ValidatorId, first: OfferName) {
+        if self.pending.on_declined(peer, first) {
             self.carriers.note_full(peer);
         }
     }
@@ -220,6 +220,5 @@ fn passing(peer: ValidatorId, next: Tick, cx: &Context) -> Passing {
         peer,
         left_at: cx.core.height(),
         due: cx.lane().map(|_| next.cut.next() + late_blocks),
-        declinable_until: now + round_trip + block / 2,
     }
 }

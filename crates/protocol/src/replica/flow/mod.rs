@@ -65,7 +65,7 @@ pub trait Design: Send {
     fn reserve(&mut self, bytes: usize, cx: &Context) -> bool;
     /// Takes what a peer has passed, once that is verified.
     fn carry(&mut self, transfers: Vec<Transfer>, cx: &Context);
-    fn on_declined(&mut self, peer: ValidatorId, first: OfferName, cx: &Context);
+    fn on_declined(&mut self, peer: ValidatorId, first: OfferName);
     fn advance(&mut self, closed: &Closed<'_>, cx: &Context);
     fn observe_links(&mut self, committee: &Committee, cut: Height, cx: &Context);
     /// Passes what the lane's next tick would not send. A node with no lane passes all, and `controls` too.

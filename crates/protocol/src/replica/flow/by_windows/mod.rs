@@ -59,7 +59,7 @@ impl Design for ByWindows {
         self.own_lane.carry(transfers, cx.limits);
     }
 
-    fn on_declined(&mut self, _: ValidatorId, _: OfferName, _: &Context) {}
+    fn on_declined(&mut self, _: ValidatorId, _: OfferName) {}
 
     fn advance(&mut self, closed: &Closed<'_>, cx: &Context) {
         self.own_lane.advance(closed.rekeyed);
