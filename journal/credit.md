@@ -25,7 +25,7 @@ The other three rules were not switched off one at a time, and none of this has 
 | Sending | A transfer is in one place: in line, in a batch of this lane, or passed to one peer. It gets back in line, before newer ones, only when that batch or pass is dead |
 | Passing | To the near peer with the quietest lane. With relays it never stops for lateness. The node finds its transfers in that peer's batches, which needs no message, and so works beside release 0.4.1 |
 | A carrier with no room | It declines at once and before verifying. The payment's entry node has paid for it, so only the carrier's own links and limits count |
-| Liars | A pass lives at most a block longer than a batch. What peers have lost twice stays in the node's own lane |
+| Liars | A pass lives at most a block longer than a batch. Of what peers have lost, the oldest stays in the node's own lane |
 | Repeats | A batch that has missed a block is named to the coming leaders, and sent once to one that asks. A leader of 0.4.1 gets the bytes once, unless its link has carried them |
 | Batches | One may hold twice as much as before, which 0.4.1 also takes |
 
@@ -60,6 +60,9 @@ though clients resent 40,000 times in place of 155,000. Votes waited behind batc
 
 One block makes these waits. Its leader died in the power cut, and was skipped only after 2.4 s, since that timeout grows with the batches that wait. In the backlog that followed, live carriers were over two blocks late with some
 passes, and 240 passes counted as lost. What was lost twice then waited for six more blocks in its own lane. Neither the lanes' ceilings nor expired batches played a part.
+
+Three changes followed, and were measured only together. A leader that fell with many lanes gets at most a second for the waiting batches. What was lost twice may be passed again. And a live carrier has one block more.
+The same run then had a gap of 2.4 s, 22,629 resends, and a p99 of 5.4 s held and 6.2 s in all. The first change also serves the windows, which were not run again. **So credit has yet to beat them here.**
 
 ## What failed, and wrong guesses
 
