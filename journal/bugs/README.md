@@ -536,6 +536,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Six more ways in which pruning stopped a wallet](wallets-stopped-by-pruning.md)
 - [A whole body was archived as unsigned](whole-body-archived-as-unsigned.md)
 - [A wiped node fetched less than it should keep](wiped-node-fetched-too-little.md)
+- [Votes went into a call that had ended](votes-went-into-an-ended-call.md)
 - [A wiped node read its archive at three epochs a second](wiped-node-read-its-archive-slowly.md)
 - [A draft was called withdrawn with nothing sent, and then paid](withdrawn-draft-still-paid.md)
 - [Blocks' times ran ahead or behind](wrong-dates.md)

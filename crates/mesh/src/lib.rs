@@ -74,6 +74,7 @@ use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
 pub use orders::Order;
 pub use pairing::Handover;
+use pairing::Pairing;
 use process::ProcessKey;
 use routes::Routes;
 use signing::SigningQueue;
@@ -421,6 +422,11 @@ impl Mesh {
         } else {
             tracing::debug!(%remote, ?peer, cause = %fault, "a link closed");
         }
-        peer
+        match link.pairing {
+            // The peer may have moved its votes to this call. It reads nothing there until this end has
+            // moved too, and so would never notice the loss.
+            Pairing::Joining(its_link) => self.remove(its_link, Fault::Closed),
+            _ => peer,
+        }
     }
 }

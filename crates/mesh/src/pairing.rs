@@ -3,9 +3,9 @@
 //! The end that took the link's call invites the other, which calls the same address again. On the new
 //! connection each end shows a tag that only the ends of the link's own TLS session can derive. So it
 //! leads to the very process that has proved its keys there, and costs no signature. The vote thread
-//! then takes it over, and the two connections close together.
+//! then takes it over. From the caller's tag on, the two connections close together.
 //!
-//! Until then, and if it never comes about, the link carries votes too. Each end says on the link where
+//! Until the vote thread has it, and if it never comes about, the link carries votes too. Each end says on the link where
 //! its votes have moved, and only then is the new connection read. So they keep their order.
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -34,8 +34,8 @@ pub enum Pairing {
     Paired(ValidatorId),
     /// It also writes to it, so this link leaves out what goes with votes.
     Moved(ValidatorId),
-    /// This is no link but the call for a vote connection, and has shown its tag.
-    Joining,
+    /// This is no link but the call for that link's vote connection, and has shown its tag.
+    Joining(LinkId),
 }
 
 impl Pairing {
@@ -121,15 +121,15 @@ impl Mesh {
         let links = self.links.iter().filter(|(_, link)| may_join(link));
         let links = Vec::from_iter(links.map(|(id, link)| (*id, &**link)));
         // The link has closed meanwhile, or the address now leads to another process.
-        let (_, newest) = links.last().ok_or(Fault::Redundant)?;
+        let &(newest_id, newest) = links.last().ok_or(Fault::Redundant)?;
         let mut incoming = incoming.into_iter();
         let shown = match incoming.next() {
             Some(Incoming::Signal(Signal::Join(tag))) => tag,
             Some(_) => return Err(Fault::OutOfTurn),
-            None if call.side == Side::Dialer && call.pairing != Pairing::Joining => {
+            None if call.side == Side::Dialer && call.pairing == Pairing::Single => {
                 let tag = tls::tag(&newest.channel.tls, own_end)?;
                 let call = self.link(id)?;
-                call.pairing = Pairing::Joining;
+                call.pairing = Pairing::Joining(newest_id);
                 call.show(tag);
                 return Ok(());
             }

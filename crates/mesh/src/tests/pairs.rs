@@ -5,7 +5,6 @@ use keyturn_protocol::{Item, Outgoing, Want};
 use super::*;
 use crate::frame::Signal;
 use crate::identity::{End, Side};
-use crate::pairing::Pairing;
 
 struct SplitNode {
     votes: VoteLinks,
@@ -197,6 +196,71 @@ fn whichever_connection_closes_takes_the_other_with_it_and_both_come_back() {
             nodes.iter().all(|it| it.unlinks == 1 && it.has_pairs(1))
         });
     }
+}
+
+/// Runs until `caller` has shown its tag on a call, and keeps the other node from reading that.
+fn hold_up_the_call_of(caller: usize, nodes: &mut [SplitNode]) {
+    let is_joining = |link: &Link| matches!(link.pairing, Pairing::Joining(_));
+    run(nodes, &mut [], |nodes, _| nodes[caller].data.mesh.links.values().any(|it| is_joining(it)));
+    let call = nodes[1 - caller].data.mesh.links.values_mut().next_back().unwrap();
+    call.held = Some(Vec::new());
+}
+
+/// Lets each node read again those of its connections that `is_chosen`.
+fn read_on(nodes: &mut [SplitNode], is_chosen: impl Fn(&Link) -> bool) {
+    for mesh in nodes.iter_mut().map(|node| &mut node.data.mesh) {
+        for (id, link) in mesh.links.iter_mut().filter(|(_, link)| is_chosen(link)) {
+            link.held = None;
+            mesh.due.read.insert(*id);
+        }
+    }
+}
+
+fn await_votes_both_ways(nodes: &mut [SplitNode]) {
+    run(nodes, &mut [], |nodes, _| nodes.iter().all(|node| node.has_pairs(1)));
+    nodes.iter_mut().for_each(|node| node.send(numbered(1)));
+    run(nodes, &mut [], |nodes, _| nodes.iter().all(|node| node.heard == [Some(1)]));
+}
+
+#[test]
+fn votes_are_not_left_on_a_call_that_the_caller_has_given_up() {
+    let mut nodes = unpaired();
+    hold_up_the_call_of(1, &mut nodes);
+    nodes[1].data.mesh.flush();
+    nodes[1].is_data_frozen = true;
+    read_on(&mut nodes, |_| true);
+    run(&mut nodes, &mut [], |nodes, _| !nodes[0].votes.connections.is_empty());
+    let caller = &mut nodes[1].data.mesh;
+    caller.links.values_mut().next_back().unwrap().age_ticks = limits::HANDSHAKE_TICKS;
+    caller.tick();
+    nodes[1].is_data_frozen = false;
+    await_votes_both_ways(&mut nodes);
+}
+
+/// Each takes the other's call, and then has no room for its own.
+#[test]
+fn votes_get_through_after_the_calls_of_two_links_have_crossed() {
+    let mut nodes = unpaired();
+    hold_up_the_call_of(1, &mut nodes);
+    for node in &mut nodes {
+        // The first link is not wound down meanwhile.
+        node.data.mesh.links.values_mut().next().unwrap().held = Some(Vec::new());
+    }
+    let address = nodes[1].address;
+    let (mesh, mut socket) = (&mut nodes[0].data.mesh, TcpStream::connect(address).unwrap());
+    mesh.poll.registry().register(&mut socket, Token(FIRST_TARGET), Interest::WRITABLE).unwrap();
+    mesh.open(socket, address, Opening::Dialled(FIRST_TARGET));
+    hold_up_the_call_of(0, &mut nodes);
+    nodes[0].data.mesh.flush();
+    let has_tag =
+        |link: &Link| link.held.is_none() || link.session.is_some() || link.channel.readable;
+    run(&mut nodes, &mut [], |nodes, _| {
+        nodes.iter().all(|node| node.data.mesh.links.values().all(|it| has_tag(it)))
+    });
+    read_on(&mut nodes, |link| link.session.is_none());
+    run(&mut nodes, &mut [], |nodes, _| nodes.iter().all(|it| !it.votes.connections.is_empty()));
+    read_on(&mut nodes, |_| true);
+    await_votes_both_ways(&mut nodes);
 }
 
 #[test]
