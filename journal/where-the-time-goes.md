@@ -64,3 +64,15 @@ Times are ms after the median block was due, when half; 90%; and the last of the
 - **In bulks the tail is execution on machines whose hosts withhold a core.** So less work must lie between the draft and the vote.
 - **A returning validator is too slow for waves that come every minute.** In bulks, the next wave would have halted the chain.
 - **The busiest entry node starved while the chain carried the whole rate.** Its client resent 436,000 times for 420,000 payments.
+
+## The rebuilt path
+
+### The question for 150 machines
+
+The path now has one credit, vote connections, files for batches and an early opening, and catching up is a pipeline. Each was tried on one machine or in a simulator, where earlier gains have proved false.
+
+1. At 12,000 lattice payments a second with a wave down, how far is the wait now from its limit, beside 0.4.1 on the same machines?
+2. What does each step gain by itself?
+3. What do the machines wait for now, there and in bulks?
+
+Columns, relays and the share of machines that a quorum needs all follow the committee's size, so fewer than 150 machines would answer another question. Each run is cut to 80 s and one wave.
