@@ -265,9 +265,14 @@ mod tests {
 
         network.chain_of(3).log().lose_index();
         assert!(!network.all_are_back(tip));
-        let lost_at = network.now;
-        network.settle("the index", |it| it.all_are_back(tip)).unwrap();
-        assert!(network.now <= lost_at + 2 * STEP, "it took {:?}", network.now - lost_at);
+        // A step ends with the first event after its time, so steps are counted.
+        let steps = std::cell::Cell::new(0);
+        let is_back = |it: &Simulation| {
+            steps.set(steps.get() + 1);
+            it.all_are_back(tip)
+        };
+        network.settle("the index", is_back).unwrap();
+        assert!(steps.get() <= 2, "it took {steps:?} steps");
     }
 
     #[test]
