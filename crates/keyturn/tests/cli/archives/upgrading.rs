@@ -67,6 +67,10 @@ fn nodes_restart_and_are_restored_after_each_step_and_can_go_back() {
 
     for (index, is_upgraded) in [(0, true), (0, false), (1, true), (0, true)] {
         new.kill(&[0, 1]).unwrap();
+        if !is_upgraded {
+            // The way back after a crash, since only a clean stop leaves a record in the old format.
+            new.start(&[index]).and_then(|_| new.stop(&[index])).unwrap();
+        }
         builds[index] = if is_upgraded { &new } else { &old };
         name_keepers(index, is_upgraded);
         start_and_pay(builds);
