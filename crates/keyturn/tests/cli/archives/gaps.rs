@@ -40,6 +40,13 @@ fn name_of(kind: &str, paid: &Value) -> String {
     format!("{kind}/{:012}.{kind}", height_of(paid).0 / 10)
 }
 
+/// The height of a home's oldest snapshot after the genesis.
+fn oldest_snapshot(sandbox: &Sandbox, home: &str) -> u64 {
+    let files = fs::read_dir(sandbox.path(home).join("data/snapshots")).unwrap().flatten();
+    let height = |file: fs::DirEntry| file.path().file_stem()?.to_str()?.parse().ok();
+    files.filter_map(height).filter(|&it| it > 0).min().unwrap()
+}
+
 #[test]
 fn signatures_that_the_archive_has_lost_are_a_gap_also_after_a_restart() {
     let sandbox = Sandbox::new();
@@ -274,6 +281,11 @@ fn a_pruning_node_archives_skipped_bodies_that_its_peer_has_without_signatures()
     let is_archived =
         |epoch| ["bodies", "unsigned"].iter().any(|it| has(&sandbox, "history", it, epoch));
     until("so are all others", || (0..tip.0 / 10).all(is_archived));
+    // Until it has checked such an epoch there, the pruning of a later one hides it from look-ups.
+    await_status(&new, "it has pruned all that it skipped, and serves it", |now| {
+        let oldest = oldest_snapshot(&sandbox, "new");
+        now.earliest.bodies == Height(1) && now.earliest.local_bodies.0 >= oldest / 10 * 10
+    });
     assert_served(&new, &paid);
 }
 
