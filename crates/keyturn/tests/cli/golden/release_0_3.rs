@@ -20,6 +20,10 @@ fn the_files_have_not_changed() {
 #[test]
 fn the_node_takes_its_archive_as_it_is_prunes_into_it_and_serves_from_it() {
     let sandbox = scratch_copy(FOLDER);
+    // The changelog's step for a node that has an archive and no keeper.
+    let path = sandbox.path("home/config.toml");
+    let step = "[retention]\narchive_is_replicated = true";
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("[retention]", step)).unwrap();
     let node = Running::start(&sandbox, "home", None);
     node.until("it uploads", |now| now.voting && now.archived > Some(Height(170)));
     let online = |words: &str| ok(&sandbox, &format!("{words} {}", node.source()));
