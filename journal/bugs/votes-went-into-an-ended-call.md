@@ -3,7 +3,7 @@
 **Found by** reading the mesh after a hang in the fault check, before any release had [vote connections](../vote-links.md).
 
 **How it showed.** On a busy machine, one of four validators restarted with a lost signing record. It followed the chain for 277 s, and never got past `catching up`. Such a node needs answers from all three peers, so one link that is deaf in one direction is enough.
-The run kept no log of its links. So this cause fits all that it shows, but is not proved to be the one.
+The run kept no log of its links. But with the same program, a relay that cuts one such call gives the same last lines and the same hang. With the fix, that node votes two blocks later.
 
 **Cause.** The end that is called moves its votes as soon as it has the caller's tag. The caller can still drop the call: it times out, or the calls of two links between the same nodes cross, and each end has room for only one.
 The called end neither reads nor pings the connection until the caller has moved too. So it wrote its votes, inquiries and answers into a closed socket for good, and refused each new call. The link itself stayed up.
