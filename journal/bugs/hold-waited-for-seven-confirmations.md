@@ -8,4 +8,6 @@ My first guess was [the check for a repeat](repeat-called-a-declined-hold-held.m
 
 **Fix.** The client asks a route that answers 200, and does so once, while the hold is on its way. It then takes any proof of the hold from that height on, which needs no confirmation.
 
-**Test.** `a_new_hold_waits_for_one_confirmation_of_the_present_however_slow_that_is`.
+At first any lasting refusal of that route passed as a confirmation, as the 404 for the account had. So a node that was behind, with a proxy that does not pass the route, made a declined hold look held. Now only a success counts.
+
+**Tests.** `a_new_hold_waits_for_one_confirmation_of_the_present_however_slow_that_is` and `a_node_that_is_behind_does_not_call_an_ended_hold_held`.

@@ -100,10 +100,9 @@ impl Light {
         let claim = async |node: &Node| {
             // This read waits for that confirmation once. The status does not, and a 404 does thrice.
             let nobody = StandingsQuery { ids: AccountId::default().to_string() };
-            match node.get::<Standings>(paths::STANDINGS, &nobody).await {
-                Err(error) if error.is_transient() => Err(error),
-                _ => Ok((self.status_from(node).await?.height, ())),
-            }
+            // A refusal confirms nothing: it may come before that wait, or from a proxy.
+            node.get::<Standings>(paths::STANDINGS, &nobody).await?;
+            Ok((self.status_from(node).await?.height, ()))
         };
         self.tip_by(Awaited::All, claim).await
     }

@@ -75,11 +75,19 @@ fn a_node_that_is_behind_does_not_call_an_ended_hold_held() {
     sandbox.ok(&format!("hold show {hold} --node {}", behind.url));
     sandbox.ok(&format!("hold decline {hold} --from test:1"));
     sandbox.forget_anchors();
-    // As a real node, it confirms no read of the present state.
-    let unconfirmed = Fault::Refuse(ErrorCode::CatchingUp);
-    let behind = Relay::new(&behind.url, "/holds/|/accounts/0000000000", unconfirmed);
-    let (_, shown) = sandbox.run(&format!("hold show {hold} --timeout 3 --node {}", behind.url));
-    assert_ne!(shown["state"], "held");
+    // As a real node, it confirms no read of the present state, but serves old blocks and statements.
+    let reads = "/accounts/0000000000|/accounts?";
+    let show = |node: &Relay| {
+        let (status, shown) =
+            sandbox.run(&format!("hold show {hold} --timeout 3 --node {}", node.url));
+        assert!(status != 0 && shown["state"] != "held", "{shown}");
+    };
+    let behind = Relay::new(&behind.url, "/holds/", Fault::Refuse(ErrorCode::CatchingUp));
+    // No other refusal is a confirmation either, such as that of a proxy with a list of routes.
+    for code in [ErrorCode::CatchingUp, ErrorCode::NotFound, ErrorCode::Malformed] {
+        show(&Relay::new(&behind.url, reads, Fault::Refuse(code)));
+    }
+    show(&Relay::new(&behind.url, reads, Fault::Instead("/v1/status".into())));
 }
 
 #[test]
