@@ -30,6 +30,8 @@ impl Simulation {
         let mut rng = SimRng::new(seed).fork();
         let validators = rng.one_of([4, 4, 4, 5, 6, 7, 7, 10]);
         let heaviest = rng.one_of([1, 1, 3, 7]);
+        // Most runs have every switch as it is shipped, and the others turn one.
+        let turned = |switch, to| (seed.0 % 17 == switch).then_some(to);
         let setup = Setup {
             weights: (0..validators).map(|_| rng.number(1..=heaviest)).collect(),
             operators: rng.one_of([validators, validators, validators.div_ceil(2)]),
@@ -50,13 +52,13 @@ impl Simulation {
                 ticks: Some(rng.one_of([1, 2, 2, if seed.0.is_multiple_of(3) { 8 } else { 4 }])),
                 keeps: rng.one_of([None, Some(1), Some(400)]),
                 reach: rng.one_of([None, Some(Duration::MAX), Some(Duration::MAX)]),
-                credit: Some(seed.0 % 8 != 5),
-                vote_links: Some(seed.0 % 5 != 2),
-                late_relays: Some(seed.0 % 7 != 3),
-                early_relays: Some(seed.0 % 7 != 5),
+                credit: turned(1, false),
+                vote_links: turned(2, false),
+                late_relays: turned(3, true),
+                early_relays: turned(4, false),
                 recorded_ahead: (seed.0 % 4 == 3).then_some(1),
-                batch_file: Some(seed.0 % 5 != 4),
-                early_opening: Some(seed.0 % 7 != 6),
+                batch_file: turned(5, false),
+                early_opening: turned(6, false),
             },
             piles_up: rng.percent(25),
             trace,
