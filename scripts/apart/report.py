@@ -41,6 +41,9 @@ def figures(run: Run) -> dict[str, Any]:
     found |= {"opening": run.every("open.json"), "usage": run.every("operate.json")}
     spans = {(each["from_s"], each["until_s"]): each for each in verdict.get("spans", [])}
     found["waves"] = [of_wave(run, number, spans) for number in range(len(plan.waves))]
+    for number, wave in enumerate(found["waves"], 1):
+        if (absent := wave["went_down"] - wave["returned"]) > 0:
+            found["errors"].append(f"{absent} of wave {number} did not vote again in time")
     if len(plan.rates) > 1 and verdict:
         steps = [spans[span] for span in plan.step_spans()]
         peak = max(step["receipts_per_s"] for step in steps)
