@@ -13,4 +13,4 @@
 | Ask the node whether the order was new to it | Two nodes can each get it first |
 | Leave the field out unless it is true | Declined in 0.4.1, since programs that read it would break. Chosen in 0.5.0: those programs booked twice |
 
-**Test.** `two_copies_that_get_one_payment_do_not_both_claim_it`.
+**Test.** `copies_leave_earlier_out_unless_it_is_true`.

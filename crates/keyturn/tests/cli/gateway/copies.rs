@@ -139,19 +139,22 @@ fn a_restarted_copy_proves_unpaid_without_the_old_statement_and_never_of_a_hidde
 }
 
 #[test]
-fn two_copies_that_get_one_payment_do_not_both_claim_it() {
+fn copies_leave_earlier_out_unless_it_is_true() {
     // In so short a window, all copies give their orders the same last height.
     let (sandbox, _net) =
         with_bank(&Init { window_blocks: Some(15), block_ms: Some(500), ..quick(1) });
     let copies = [(); 2].map(|()| Gateway::start(&sandbox, "--from bank"));
     let order = orders(&sandbox);
+    assert_eq!(ok(copies[0].pay(&order("tax", 1))).get("earlier"), None);
     for number in 0..40 {
         let order = &order(&format!("rent-{number}"), 1);
         let answers = thread::scope(|scope| {
             let callers = copies.each_ref().map(|copy| scope.spawn(move || copy.pay(order)));
             callers.map(|it| ok(it.join().unwrap()))
         });
-        assert!(answers.iter().all(|it| it["earlier"] != false), "both say that they have paid");
+        for answer in answers {
+            assert!(answer.get("earlier").is_none_or(|it| it == true), "{answer}");
+        }
     }
 }
 

@@ -806,3 +806,22 @@ fn a_dated_transfer_under_the_short_bic_of_an_old_transaction_is_refused() {
     }
     assert_eq!(balance(&sandbox), 900, "both have paid");
 }
+
+#[test]
+#[should_panic(expected = "it gets 503")]
+fn known_limit_a_transaction_of_release_0_4_keeps_its_conflict_in_a_halt() {
+    let protocol_version = Some(keyturn_crypto::ProtocolVersion::V5);
+    let (sandbox, net) = with_bank(&Init { protocol_version, ..quick(2) });
+    let (gateway, marked) =
+        (start(&sandbox, "BBBBFRPP", "test:1"), by_txid().replace("TX-1", "TX-2"));
+    ok(gateway.pay(&with(&orders(&sandbox)("AAAADEFFXXX/TX-1", 100), "memo", "EUR 1 BBBBFRPPXXX")));
+    assert_eq!(met(&gateway, &by_txid()), "settled");
+    assert_eq!(statuses(&gateway, &marked), "ACSC");
+    wait_blocks(&net, 0, 2);
+    net.kill(&[1]).unwrap();
+    until("the halt shows", || gateway.get("/readyz").0 == 503);
+    assert_eq!(statuses(&gateway, &marked), "ACSC");
+    let resend = post(&gateway, &by_txid());
+    assert_ne!(resend.0, 503, "it gets 503: {}", resend.1);
+    assert_eq!(refused(409, "conflict", resend)["first"]["outcome"], "settled");
+}
