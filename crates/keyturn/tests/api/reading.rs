@@ -304,12 +304,13 @@ async fn every_route_refuses_an_unknown_parameter() {
             if is_of_account { sent.order.sender.to_string() } else { sent.order.id().to_string() };
         let path = (route.replace("{id}", &id).replace("{height}", "1"))
             .replace("{reference}", &sent.order.reference.to_string());
-        let path = format!("{path}?height=1");
+        let unknown = if route.ends_with("/envelopes") { "through" } else { "height" };
+        let path = format!("{path}?{unknown}=1");
         let refusal = match methods.get("post") {
             Some(_) => net.post(0, &path, json!({ "transfers": [] })).await,
             None => net.get(0, &path).await,
         };
         refusal.assert_error(400, "malformed");
-        assert!(refusal.body["error"]["message"].to_string().contains("height"), "{refusal:?}");
+        assert!(refusal.body["error"]["message"].to_string().contains(unknown), "{refusal:?}");
     }
 }
