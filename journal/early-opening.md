@@ -13,7 +13,7 @@ The executor applies a committed block, hands the sync to a thread of its own, a
 | Who | What waits for the store |
 |---|---|
 | Clients | Receipts, streams, reads of that block, and reads that the barrier holds for it. The status shows the stored height. A read that needs only an earlier block can see the ledger's newer balances, as it could in 0.4.1 |
-| Peers | Every signature, and the height in a node's presence |
+| Peers | Every signature, the height in a node's presence, and the block itself for a peer that catches up |
 | The executor | Its next write of any kind, the next commit, snapshots, and its report of readiness. It does the sync itself if the thread has not begun |
 | A reader of that very body | The end of its write. The store counts it as held from the commit on |
 
@@ -54,6 +54,8 @@ It gains only where a body's write outlasts two rounds of votes and an execution
 - The executor was to tell of the stored block. But it is by then executing the next one, so receipts would have come later than in 0.4.1. The store's thread tells admission and the replica itself.
 - A resend found its receipt in the block that was being synced. Release 0.4.1 has that window too, but its simulator synced in no time and never showed it. Reads of that block now wait.
 - With a sync of up to 3 ms in every story, those that pay at the moment of a commit counted twice as many late payments, since the next draft no longer waits for that moment. Stories sync in no time as before, and the seeds take 0, 8 or 60 ms.
+- Peers were to read the new block at once, since its certificate proves it. Two of 1,000 seeds had a peer store such a block before any node that had executed it, in one of them without its signatures. A power cut then could have left no chain with those.
+  The server now shows a block only from its sync on. It still shows a header whose body it lacks, since a voter may need that certificate.
 
 ## Checks
 

@@ -105,6 +105,9 @@ pub trait ChainReader {
 
     fn extent(&self) -> Extent;
 
+    /// The last header's height at the last sync, which has also made all bodies until then durable.
+    fn synced_tip(&self) -> Height;
+
     fn gap(&self) -> Option<Gap>;
 
     /// The number of the newest committee that is held.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use keyturn_chain::{Ballot, Height, Round};
 use keyturn_lab::sim::{Effect, Kind, Rule, Setup, Simulation, Thread};
 use keyturn_protocol::{Consensus, Message, Tuning};
+use keyturn_storage::ChainReader;
 
 use crate::{ALL, is_commit, running_with, tap};
 
@@ -133,6 +134,32 @@ fn a_power_cut_of_all_between_opening_and_storing_needs_no_operator() {
         network.start(0..4);
         network.run_until(unstored + 3);
         assert_eq!(network.outcome_of(payment).map(|(height, _)| height), Some(unstored));
+        network.audit();
+    }
+}
+
+/// The first machine decides alone. A peer that took the block from it now would get no signatures,
+/// or no certificate, and a power cut would leave that copy as the only one in any chain.
+#[test]
+fn a_peer_that_catches_up_is_given_no_block_before_it_is_stored() {
+    for seed in 0..8 {
+        let setup = Setup { weights: vec![1000, 1], operators: 2, ..writing_ahead() };
+        let mut network = running_with(seed, setup);
+        network.kill(1);
+        network.run_until(network.height() + 3);
+        let stored = network.height();
+        network.hold(0, Thread::Store);
+        network.wait_for(|network| network.chain_of(0).extent().headers > stored);
+        network.start(1);
+        network.wait_for(|network| network.chain_of(1).extent().bodies_end > stored);
+        network.run_for(Duration::from_millis(300));
+        assert!(!network.chain_of(0).is_synced(stored.next()));
+        assert_eq!(network.chain_of(1).extent().headers, stored);
+
+        network.cut_power(0..2);
+        network.let_threads_go();
+        network.start(0..2);
+        network.wait_for(|network| network.chain_of(1).extent().bodies_end > stored + 3);
         network.audit();
     }
 }

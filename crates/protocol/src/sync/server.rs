@@ -85,6 +85,12 @@ fn holdings<R: ChainReader + ?Sized>(chain: &R) -> Holdings {
         snapshots.drain(1..=snapshots.len() - MAX_ITEMS);
     }
     let mut extent = chain.extent();
+    // A block that is on its way to the disk is shown once it is there (journal/early-opening.md).
+    if extent.bodies_end > extent.headers {
+        extent.headers = extent.headers.min(chain.synced_tip());
+        extent.bodies_end = extent.headers.next();
+        extent.bodies_from = extent.bodies_from.min(extent.bodies_end);
+    }
     extent.bodies_from = extent.bodies_from.max(chain.signatures_from().min(extent.bodies_end));
     Holdings { extent, snapshots }
 }
@@ -186,8 +192,10 @@ impl<R: ChainReader + ?Sized> Reading<'_, R> {
         certificates: bool,
     ) -> io::Result<Vec<Piece>> {
         let (mut offset, mut pieces) = (offset as usize, Vec::new());
+        // Else a power cut could leave a peer's lean copy as the only one.
+        let last = self.tip.min(self.chain.synced_tip());
         for height in (0..count).map(|ahead| first + ahead) {
-            if height > self.tip || !self.has_room(&pieces) {
+            if height > last || !self.has_room(&pieces) {
                 break;
             }
             let Some(mut bytes) = self.body_from(height, std::mem::take(&mut offset))? else {

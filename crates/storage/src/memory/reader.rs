@@ -8,7 +8,7 @@ use keyturn_chain::{Certificate, Committee, Epochs, Era, Handover, Header, Heigh
 use keyturn_crypto::Hash;
 use rangemap::RangeSet;
 
-use super::MemoryChain;
+use super::{MemoryChain, Write};
 use crate::{
     ChainReader, ChainWriter, Damage, EpochStart, EpochTree, Extent, Gap, ReferenceLog, Stock,
     within,
@@ -36,6 +36,15 @@ impl ChainReader for MemoryChain {
             bodies_end,
             certificates_from: disk.certificates_from,
         }
+    }
+
+    fn synced_tip(&self) -> Height {
+        let disk = self.0.lock();
+        let before = disk.unsynced.iter().find_map(|write| match write {
+            Write::HeadersAfter(height) => Some(*height),
+            _ => None,
+        });
+        before.unwrap_or(disk.tip())
     }
 
     fn gap(&self) -> Option<Gap> {

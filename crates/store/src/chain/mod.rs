@@ -84,6 +84,7 @@ pub(crate) struct Parts {
     network: Hash,
     fence: Fence,
     mark: SyncMark,
+    synced_tip: Mutex<Height>,
     gap: GapRecord,
     handovers: Arc<Handovers>,
     headers: Headers,
@@ -208,6 +209,7 @@ impl ChainStore {
             network,
             fence,
             mark,
+            synced_tip: Mutex::default(),
             gap,
             handovers,
             headers,
@@ -264,6 +266,11 @@ impl ChainReader for ChainStore {
             bodies_end: bodies.end.max(first),
             certificates_from: self.0.headers.certificates_from(),
         }
+    }
+
+    fn synced_tip(&self) -> Height {
+        // A skip is durable by itself.
+        self.0.headers.first().back(1).max(*self.0.synced_tip.lock())
     }
 
     fn gap(&self) -> Option<Gap> {
@@ -492,8 +499,10 @@ impl ChainWriter for ChainStore {
 
     /// Certificates and bodies are pruned apart, so a commit syncs two files.
     fn sync(&mut self) -> io::Result<()> {
+        let tip = self.0.headers.tip();
         self.0.headers.sync()?;
         self.0.bodies.sync()?;
+        *self.0.synced_tip.lock() = tip;
         self.0.mark_synced()
     }
 

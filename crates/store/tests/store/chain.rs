@@ -32,6 +32,23 @@ fn assert_same(files: &ChainStore, memory: &MemoryChain) {
 }
 
 #[test]
+fn the_synced_tip_rises_only_with_a_sync_or_a_start() {
+    let (chain, data) = (Chain::new(EPOCH_BLOCKS), tempdir().unwrap());
+    let (mut files, mut memory) = (chain.open(data.path()), MemoryChain::new(&chain.genesis));
+    for (synced, last) in [(0, 2), (2, 3)] {
+        chain.append(&mut files, last);
+        chain.append(&mut memory, last);
+        for store in [&mut files as &mut dyn ChainWriter, &mut memory] {
+            assert_eq!(store.synced_tip(), Height(synced));
+            store.syncer()().unwrap();
+            assert_eq!(store.synced_tip(), Height(last));
+        }
+    }
+    drop(files);
+    assert_eq!(chain.open(data.path()).synced_tip(), Height(3));
+}
+
+#[test]
 fn any_order_of_writes_and_restarts_reads_back_as_the_store_in_memory_does() {
     const BLOCKS: u64 = 140;
     let chain = Chain::new(BLOCKS + EPOCH_BLOCKS);
