@@ -74,7 +74,11 @@ fn keys_that_go_missing_before_the_cut_off_postpone_the_activation() {
 
 #[test]
 fn running_restarted_and_new_nodes_derive_one_committee_around_the_cut_off() {
-    let mut network = running(4, 10);
+    // Each registration must get into the very next block. On slower links the simulator can let a lane's
+    // cut overtake it by more than a leader waits.
+    let latency = std::time::Duration::from_millis(2);
+    let mut network =
+        crate::running_with(4, keyturn_lab::sim::Setup { latency, outliers: false, ..setup(10) });
     network.register_keys(0..7, Scheme::ML_DSA_65);
     network.schedule(Suite::HYBRID, Height(30));
     let has_registered = |network: &Simulation, id| {

@@ -8,7 +8,7 @@ use keyturn_lab::sim::{Effect, Kind, Rule, Setup, Simulation};
 use keyturn_protocol::Standing;
 
 use super::{running, setup};
-use crate::{ALL, has_seats, running_with, seconds};
+use crate::{ALL, has_seats, running_with, seconds, vote_in};
 
 #[test]
 fn a_validator_that_every_quorum_needs_loses_its_mark_and_later_restarts_by_itself() {
@@ -178,10 +178,25 @@ fn a_process_that_wakes_beside_its_copy_stops_before_it_signs_where_the_copy_doe
         let copy_from = network.status(copy).open_height;
         network.run_until(copy_from + 2 + seed % 10);
 
+        network.impose(Rule::lose(3, ALL).only(move |message| {
+            let height = vote_in(message).map(|vote| vote.statement.height);
+            assert!(height < Some(copy_from), "it votes at {height:?}");
+            false
+        }));
         network.resume(3);
+        let mut of_the_copy = Vec::new();
         network.run_while(seconds(10), |network| {
+            let fresh = network.record_of(copy).into_iter().filter(|it| !of_the_copy.contains(it));
+            of_the_copy.extend(Vec::from_iter(fresh));
+            // Once it has lost its seat, it records the copy's votes that a peer shows it.
+            let is_adopted = |statement| {
+                has_seats(&setup(4))
+                    && network.status(3).standing == Standing::Twin
+                    && of_the_copy.contains(statement)
+            };
+            let record = network.record_of(3);
             network.status(copy).standing == Standing::Voting
-                && network.record_of(3).iter().all(|statement| statement.height < copy_from)
+                && record.iter().all(|it| it.height < copy_from || is_adopted(it))
         });
         assert_eq!(network.status(3).standing, Standing::Twin);
     }

@@ -175,7 +175,9 @@ fn a_standby_takes_over_within_five_seconds_however_little_its_signer_has_signed
         network.add_standby(3);
         network.start(0..5);
         network.wait_for(|network| is_voting(network, 3));
-        network.wait_for(|it| heights == 0 || !it.signed_by(3, Height(heights)).is_empty());
+        // A block may commit before it has voted, and then the next height serves.
+        let has_signed = |it: &Simulation| it.record_of(3).iter().any(|it| it.height.0 >= heights);
+        network.wait_for(|it| heights == 0 || has_signed(it));
         network.run_for(Duration::from_millis(seed * 37 % 300));
         if is_needed {
             network.kill(0);
