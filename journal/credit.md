@@ -73,3 +73,14 @@ The same run then had a gap of 2.4 s, 22,629 resends, and a p99 of 5.4 s held an
 - **Waiting for a dead carrier's batch to expire.** A dead lane cannot vouch for it, so payments lost two blocks. A pass is now dead if its peer has neither cut nor voted.
 - **Naming a batch only to leaders that it was not written to.** A leader may have dropped it. Beside lossy links, 11 of 16 seeds met the limit of their story, against 13 with the old resends and 13 with the name sent to all. The cause is probably that any later packet speeds up TCP's repair.
 - **Two changes came before, with no switch.** A batch on its last try went to up to three leaders at every tick, and now crosses each link once. And a node could hold only half a block's bytes, so one block took it all and the next was empty. It may now hold what a block answers on top.
+
+## A far lane on a thin link
+
+Credit is worse than the windows here, and that is still open. One lane of four is 300 ms away on 10 Mbit/s, and takes 160 lattice payments a second for 3 s, and then 40. The figure is what settles from 15 to 45 s, over 128 seeds.
+
+| | Seeds under 38 a second | The worst | The median |
+|---|---|---|---|
+| Windows | 0 | 40.0 | 45.0 |
+| Credit | 6: 15, 42, 47, 48, 97 and 107 | 31.1 | 42.3 |
+
+In those six, blocks come to repeat a pattern of three, such as 26, 28 and 2 payments, and the rate grows no further. So a limit on what is under way seems to have a fixed point below the offered rate. We have not traced whether that is the links' ceiling or the credit that it lowers.
