@@ -52,6 +52,9 @@ It follows the committee's block time and no clock, so all nodes agree on a batc
 
 Without it, both stories in `quick_blocks.rs` fail: a batch that takes 650 ms is sent twice, and a node that trails by 1.5 s gives up its batches. A node of 0.4.1 still drops a batch after two heights, and pulls it if a later block names it.
 
+**The first form could halt the chain.** A batch was held for the life that it had on arrival, but waited for the life of the day. After a change to blocks of 250 ms, every leader named a batch that it no longer held, and so could not propose.
+One seed in a thousand found it. Now whatever waits is held.
+
 **No hop where there is no room for one.** If five leads exceed the block time, a block that can still be on time is, and a late one waits for at most its lateness. These are single runs of `predict --block-ms 250`, with both changes together.
 
 | | Blocks a second | Median, ms | p99, ms |

@@ -193,12 +193,6 @@ impl BatchStore {
                 self.lanes.entry(named.lane).and_modify(|it| it.carried += named.bytes as usize);
             }
         }
-        // Peers that are a little behind may still pull these, and a late copy must not wait anew.
-        for hash in &done {
-            self.held.entry(*hash).and_modify(|(_, until)| *until = open.max(*until));
-        }
-        self.held.retain(|_, (_, until)| *until >= open);
-        self.by_short.retain(|_, batch| self.held.contains_key(&batch.hash()));
         // After a jump there is no telling which of the older batches the skipped blocks named.
         let oldest = if committed.is_some() { open.back(self.life()) } else { open };
         let mut expired = Vec::new();
@@ -207,6 +201,14 @@ impl BatchStore {
             let old = waiting.extract_if(.., |it| it.batch.height() < oldest);
             expired.extend(old.map(|it| it.batch));
         }
+        // Peers that are a little behind may still pull what is done, and a late copy must not wait
+        // anew. A leader may name whatever waits, though a batch's life has grown since it came.
+        let waiting = self.lanes.values().flat_map(|lane| &lane.waiting).map(|it| it.batch.hash());
+        for hash in done.into_iter().chain(waiting) {
+            self.held.entry(hash).and_modify(|(_, until)| *until = open.max(*until));
+        }
+        self.held.retain(|_, (_, until)| *until >= open);
+        self.by_short.retain(|_, batch| self.held.contains_key(&batch.hash()));
         expired
     }
 
@@ -369,21 +371,47 @@ impl BatchStore {
 
 #[cfg(test)]
 mod tests {
-    use keyturn_chain::{Body, EpochCursor, Epochs, Round, StoredHeader};
+    use keyturn_chain::{
+        AccountId, Action, Amount, Body, EpochCursor, Epochs, Order, Reference, Round,
+        StoredHeader, Transfer,
+    };
     use keyturn_ledger::Bundle;
 
     use super::*;
 
     #[test]
-    fn a_batch_that_is_larger_than_a_block_says_is_neither_fetched_nor_executed() {
-        let batch = Arc::new(Batch::new(ValidatorId(0), Height(1), Bundle::default()));
+    fn whatever_waits_is_held_when_the_block_time_changes() {
+        let pay = Action::Pay { receiver: AccountId([2; 32]), amount: Amount(1) };
+        let order = Order::new(AccountId([1; 32]), Reference([0; 16]), Height(0), pay);
+        let bundle = Bundle { transfers: vec![Transfer::bare(order)], ..Bundle::default() };
+        let batch = Arc::new(Batch::new(ValidatorId(0), Height(0), bundle));
+        let limits = Limits { block: 1 << 20, share: 0, transfer: 32_768 };
+        let mut batch_store = BatchStore::default();
+        assert!(batch_store.push(&batch, batch.lane(), limits, Duration::ZERO));
+
+        batch_store.tempo = Tempo::of(Duration::from_millis(250));
+        for open in 1..=5 {
+            batch_store.advance(Height(open), Some(&block_of(Vec::new())));
+            let (waits, is_held) =
+                (batch_store.waiting().count() == 1, batch_store.get(&batch.hash()).is_some());
+            assert_eq!((waits, is_held), (open <= 4, open <= 4), "at {open}");
+        }
+    }
+
+    fn block_of(batches: Vec<BatchRef>) -> Block {
         let none = Hash::default();
         let stored = StoredHeader { round: Round(0), time_ms: 0, contents: none, state: none };
-        let block = Block {
+        Block {
             header: EpochCursor::new(Epochs(10), 0, none, none).expand(&stored, none, none),
             contents: Body::default().contents(),
-            batches: vec![BatchRef { bytes: 1, ..BatchRef::to(&batch) }],
-        };
+            batches,
+        }
+    }
+
+    #[test]
+    fn a_batch_that_is_larger_than_a_block_says_is_neither_fetched_nor_executed() {
+        let batch = Arc::new(Batch::new(ValidatorId(0), Height(1), Bundle::default()));
+        let block = block_of(vec![BatchRef { bytes: 1, ..BatchRef::to(&batch) }]);
         let mut batch_store = BatchStore::default();
         batch_store.await_missing(&block);
         assert!(!batch_store.fill(&batch, Limits::default()));
