@@ -76,3 +76,46 @@ The path now has one credit, vote connections, files for batches and an early op
 3. What do the machines wait for now, there and in bulks?
 
 Columns, relays and the share of machines that a quorum needs all follow the committee's size, so fewer than 150 machines would answer another question. Each run is cut to 80 s and one wave.
+
+### What they showed
+
+The runs are of dd3b99fd, on four cores with IFMA, in the order of the rows. Each is one run with one killed wave of 44 and the hybrid activation. All passed their audit and lost nothing.
+**By a mistake, the new program was built without link-time optimisation, and 0.4.1 with it.** So the new one's times for computing may be too high. The seeds were 116398639 and, for bulks, 4069327580.
+
+| Signed singly, 12,000 a second | Median, ms | p99 | Worst ten seconds | Sent again | Blocks a second with the wave down | The wave votes again, s: half; 90%; the last |
+|---|---|---|---|---|---|---|
+| 0.4.1 | 1,304 | 2,921 | 3,613 | 25.5% | 1.36 | 7.4; 12.2; 26.5 |
+| **The defaults** | 1,117 | 2,036 | 2,296 | 1.8% | 1.58 | 5.6; 8.9; 16.8 |
+| Without vote connections | 3,832 | 21,963 | 22,909 | 38.9% | 0.86 | 6.2; 8.3; 14.1 |
+| With windows in place of the credit | 2,368 | 17,971 | 18,689 | 25.1% | 0.94 | 5.4; 7.8; 17.4 |
+| Without batch files and the early opening | 1,899 | 19,832 | 23,197 | 64.2% | 1.17 | 9.0; 13.5; 14.5 |
+| Four ticks a block | 4,845 | 29,378 | 30,314 | 36.9% | 0.86 | 6.7; 9.6; 17.0 |
+| Four ticks and no relays | 4,043 | 19,801 | 20,925 | 30.6% | 1.03 | 6.7; 10.7; 15.4 |
+| **The defaults again** | 1,127 | 2,984 | 4,924 | 3.4% | 1.53 | 5.5; 7.6; 9.8 |
+
+| In bulks of 256, 200,000 a second | Median, ms | p99 | Worst ten seconds | Sent again | A node's µs a payment | The wave votes again, s |
+|---|---|---|---|---|---|---|
+| The defaults | 1,133 | 3,815 | 5,150 | 15.8% | 6.85 | 12.0; 28.1; 40.6 |
+| 0.4.1 | 1,289 | 2,409 | 3,729 | 17.5% | 5.00 | 37.4; 40.9; 48.5 |
+
+| While the wave is down: ms after due; half; 90%; the last | Singly, 0.4.1 | Singly, new | Bulks, 0.4.1 | Bulks, new |
+|---|---|---|---|---|
+| Has the draft and its batches | 95; 154; 271 | 92; 137; 235 | 59; 84; 143 | 64; 83; 148 |
+| Has verified and executed | 128; 199; 420 | 125; 185; 385 | 175; 213; 426 | 188; 257; 462 |
+| Sends prepare | 132; 198; 370 | 127; 191; 339 | 178; 216; 403 | 190; 255; 380 |
+| Sends commit | 420; 464; 589 | 388; 413; 485 | 455; 474; 507 | 437; 456; 483 |
+| Has the certificate | 594; 644; 742 | 513; 528; 587 | 558; 580; 593 | 531; 546; 573 |
+| Has stored the block | 613; 667; 917 | 541; 575; 804 | 577; 602; 875 | 554; 581; 864 |
+| Computing in the node; outside it; idle | 34%; 13%; 41% | 34%; 13%; 46% | 23%; 10%; 59% | 31%; 9%; 52% |
+| Withheld by the host: the median; the worst | 9%; 54% | 6%; 46% | 7%; 58% | 6%; 59% |
+| Time in which the signing record was being synced | 12% | 1% | 5% | 1% |
+
+### What we conclude
+
+- **No target is met.** The p99 is 2.8 to 4.1 times its limit of 735 ms. The two runs of the defaults lie on both sides of 0.4.1's p99, so only the median, the resends and the return have clearly gained.
+- **The load sits at a cliff.** With any one step off, waits ran away to 18 s and more, which is worse than 0.4.1 with none of them. So these runs do not say what a step gains by itself. Noisy hosts may have pushed them over, and a lower rate would separate the two causes.
+- **Four ticks a block lose,** with relays and without.
+- **The commit round is shorter, but not at its limit.** It takes 125 ms where it took 174, and 62 without load.
+- **The machines still wait for the slowest prepares.** The last tenth lost 53% to late batches and 44% to executing, on hosts that withheld 0.9 cores. In bulks 89% is executing.
+- **With all up, the draft comes later than it did:** 200 ms after due, where 0.4.1 has it at 133. In bulks it is 147 against 97. We do not yet know why. The executor's thread takes 16% of a core where it took 11%.
+- **In bulks a returning wave now hurts the rest.** Half of it is back three times as soon, but the p99 meanwhile is 2.3 times that with the wave down. A payment costs 37% more.
