@@ -130,7 +130,7 @@ impl Channel {
     }
 
     pub fn can_write(&self) -> bool {
-        self.writable && (self.tls.wants_write() || self.outbox.is_ready())
+        self.writable && !self.is_flushed()
     }
 
     /// Writes until it has passed `room`, and returns the number of bytes.

@@ -100,8 +100,6 @@ pub enum Precedence {
     Transfers,
     /// Goes only while nothing else waits.
     Bulk,
-    /// The same, and only as fast as [the way has room](super::yielding).
-    History,
 }
 
 impl Precedence {
@@ -125,7 +123,6 @@ pub struct Encoded {
 impl Encoded {
     pub fn new(message: &Message) -> Self {
         let precedence = match message {
-            Message::Response(_) => Precedence::History,
             _ if message.is_bulk() => Precedence::Bulk,
             Message::Request(_) => Precedence::Request,
             Message::Consensus(Consensus::Vote(_)) => Precedence::Vote,
@@ -182,17 +179,6 @@ impl Encoded {
             dialect: Dialect::Four,
             goes_with_votes: false,
         }
-    }
-
-    /// It holds `guard` until every link has written it or given it up.
-    pub fn holding(self, guard: impl Send + 'static) -> Self {
-        struct Guarded<G>(Bytes, G);
-        impl<G> AsRef<[u8]> for Guarded<G> {
-            fn as_ref(&self) -> &[u8] {
-                &self.0
-            }
-        }
-        Self { bytes: Bytes::from_owner(Guarded(self.bytes, guard)), ..self }
     }
 
     pub fn bytes(&self) -> usize {

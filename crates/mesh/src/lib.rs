@@ -39,7 +39,6 @@ mod tls;
 mod turns;
 mod upkeep;
 mod uplink;
-mod yielding;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;

@@ -177,9 +177,7 @@ impl Link {
             return if self.age_ticks > HANDSHAKE_TICKS { Err(Fault::Silent) } else { Ok(()) };
         };
         session.identity.tick(credentials);
-        let is_due =
-            session.pulse.watch(&self.channel, traffic, is_unread, !session.loaders.any())?;
-        if is_due | (self.channel.outbox.tick() && session.pulse.probe()) {
+        if session.pulse.watch(&self.channel, traffic, is_unread, !session.loaders.any())? {
             self.signal(&Signal::Ping);
         }
         Ok(())

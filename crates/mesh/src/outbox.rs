@@ -7,7 +7,6 @@ use bytes::{Buf, Bytes};
 
 use super::frame::{Encoded, HEAD_BYTES, Kind, Precedence};
 use super::limits::PIECE_BYTES;
-use super::yielding::Yielding;
 
 /// The most frames that share one write.
 const GROUP: usize = 16;
@@ -26,7 +25,6 @@ pub struct Outbox {
     /// How many messages in `in_turn` no vote may overtake.
     fixed: usize,
     bulk: Queue,
-    pub history: Yielding,
 }
 
 #[derive(Default)]
@@ -44,7 +42,7 @@ impl Outbox {
             Precedence::Vote | Precedence::QuickSignal | Precedence::Request if self.fixed == 0 => {
                 &mut self.votes
             }
-            Precedence::Bulk | Precedence::History => &mut self.bulk,
+            Precedence::Bulk => &mut self.bulk,
             _ => &mut self.in_turn,
         };
         if queue.bytes + queue.items.len() * size_of::<[Bytes; 2]>() >= limit {
@@ -61,22 +59,6 @@ impl Outbox {
 
     pub fn is_empty(&self) -> bool {
         [&self.votes, &self.in_turn, &self.bulk].iter().all(|queue| queue.items.is_empty())
-    }
-
-    /// Whether [`Self::write_next`] has a frame to give now.
-    pub fn is_ready(&self) -> bool {
-        let has_bulk =
-            !self.bulk.items.is_empty() && (self.history.has_room() || !self.is_at_history());
-        has_bulk || !self.votes.items.is_empty() || !self.in_turn.items.is_empty()
-    }
-
-    fn is_at_history(&self) -> bool {
-        matches!(self.bulk.items.front(), Some((_, Precedence::History)))
-    }
-
-    /// As [`Yielding::tick`].
-    pub fn tick(&mut self) -> bool {
-        self.history.tick(self.is_at_history())
     }
 
     /// What a message that keeps its turn would wait for.
@@ -113,20 +95,12 @@ impl Outbox {
             return self.votes.pop(false, most);
         }
         let Some(&(_, precedence)) = self.in_turn.items.front() else {
-            return self.pop_bulk(most);
+            return self.bulk.pop(true, most);
         };
         let may_split = precedence == Precedence::Transfers && !self.bulk.is_half_sent;
         let frame = self.in_turn.pop(may_split, most)?;
         self.fixed -= usize::from(precedence.is_fixed());
         Some(frame)
-    }
-
-    fn pop_bulk(&mut self, most: usize) -> Option<(Kind, Bytes)> {
-        match self.is_at_history() {
-            false => self.bulk.pop(true, most),
-            true if !self.history.has_room() => None,
-            true => self.bulk.pop(true, most).inspect(|(_, bytes)| self.history.spend(bytes.len())),
-        }
     }
 }
 

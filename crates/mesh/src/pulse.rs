@@ -18,8 +18,6 @@ pub struct Pulse {
     /// The newest samples. Queues and busy processors only ever add to one, so the least counts.
     samples: [Duration; 4],
     pinged_at: Option<Instant>,
-    /// Whether that ping only asks how long the queues are now.
-    is_probe: bool,
     excused_at: Instant,
     quiet_ticks: u32,
     ping_gap_ticks: u32,
@@ -34,7 +32,6 @@ impl Pulse {
         Self {
             samples,
             pinged_at: None,
-            is_probe: false,
             excused_at: Instant::now(),
             quiet_ticks: 0,
             ping_gap_ticks,
@@ -74,30 +71,12 @@ impl Pulse {
         self.heard();
     }
 
-    /// Says whether to send a ping that can only shorten the round trip, since it may meet a queue.
-    pub fn probe(&mut self) -> bool {
-        let is_free = self.pinged_at.is_none();
-        if is_free {
-            (self.pinged_at, self.is_probe) = (Some(Instant::now()), true);
-        }
-        is_free
-    }
-
-    /// By how much the ping that is under way has outlasted the round trip.
-    pub fn delay(&self) -> Option<Duration> {
-        Some(self.pinged_at?.elapsed().saturating_sub(self.round_trip()))
-    }
-
     /// Takes a pong, and says whether the round trip changed.
     pub fn ponged(&mut self) -> bool {
         let Some(pinged_at) = self.pinged_at.take() else { return false };
         let before = self.round_trip();
-        if std::mem::take(&mut self.is_probe) {
-            self.samples[0] = self.samples[0].min(pinged_at.elapsed());
-        } else {
-            self.samples.rotate_left(1);
-            self.samples[0] = pinged_at.elapsed();
-        }
+        self.samples.rotate_left(1);
+        self.samples[0] = pinged_at.elapsed();
         self.round_trip() != before
     }
 

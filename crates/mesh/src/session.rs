@@ -147,7 +147,6 @@ impl Mesh {
             Incoming::Signal(Signal::LacksKey(validator)) => link.heard_keyless = validator,
             Incoming::Signal(Signal::Ping) => link.signal(&Signal::Pong),
             Incoming::Signal(Signal::Pong) => {
-                session.pulse.delay().inspect(|it| link.channel.outbox.history.note_delay(*it));
                 if session.pulse.ponged() && is_linked && link.pairing.validator().is_none() {
                     self.tell_linked(peer, id);
                 }

@@ -50,31 +50,6 @@ fn a_vote_overtakes_a_bulk_message_that_has_begun() {
 }
 
 #[test]
-fn history_speeds_up_only_on_timely_pongs_and_holds_up_nothing_else() {
-    let mut nodes = full_mesh(&[0, 1]);
-    run_until(&mut nodes, |nodes| nodes.iter().all(|node| node.mesh.links.len() == 1));
-    let holdings = Holdings { extent: Default::default(), snapshots: Vec::new() };
-    let response = Response { id: 0, holdings, reply: Reply::Part(vec![0; 2 << 20]) };
-    let guard = Arc::new(());
-    nodes[0]
-        .mesh
-        .send(EVERYONE, &Encoded::new(&Message::Response(response)).holding(guard.clone()));
-    let before = nodes[0].mesh.counters.sent_bytes.load(Relaxed);
-    // The peer does not run, and so answers no ping.
-    for _ in 0..2 {
-        nodes[0].mesh.flush();
-        let outbox = &nodes[0].mesh.links.values().next().unwrap().channel.outbox;
-        assert!(!outbox.is_ready() && !outbox.is_empty());
-        nodes[0].mesh.tick();
-    }
-    assert!(nodes[0].mesh.counters.sent_bytes.load(Relaxed) - before < 256 << 10);
-    assert_eq!(Arc::strong_count(&guard), 2);
-    nodes[0].mesh.send(EVERYONE, &Encoded::new(&numbered(1)));
-    run_until(&mut nodes, |nodes| nodes[1].heard.len() == 2);
-    assert_eq!((&nodes[1].heard[..], Arc::strong_count(&guard)), (&[Some(1), None][..], 1));
-}
-
-#[test]
 fn a_vote_overtakes_batches_and_nothing_else_does() {
     let mut nodes = full_mesh(&[0, 1]);
     run_until(&mut nodes, |nodes| nodes.iter().all(|node| node.mesh.links.len() == 1));

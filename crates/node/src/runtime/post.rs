@@ -117,10 +117,6 @@ impl Post {
         let _ = self.serve.send((peer, Asking::Gone));
     }
 
-    pub fn to_server(&self) -> Sender<(Peer, Asking)> {
-        self.serve.clone()
-    }
-
     /// Queues a peer's input of `bytes` for the executor, unless too many bytes wait for it.
     pub fn offer_executor(&self, input: executor::Input, bytes: usize) -> bool {
         let has_room = self.backlog_bytes.load(Relaxed) < MAX_BACKLOG_BYTES;

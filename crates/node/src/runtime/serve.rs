@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU32;
-use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::{Duration, Instant};
 
 use keyturn_mesh::Encoded;
@@ -18,25 +18,11 @@ use crate::{Handle, archive};
 const MAX_WAITING_A_PEER: usize = 32;
 /// How much unused time may be made up for.
 const BURST: Duration = Duration::from_millis(50);
-/// A link that yields can hold an answer for long. So a peer's next one waits while this much of its
-/// earlier ones is unsent, or any of them while sixteen times this is unsent to all peers.
-const UNSENT_BYTES: usize = 2 << 20;
 
 pub enum Asking {
     For(sync::Request),
     /// Each new link of a guest has turns of its own, so the requests of closed ones would pile up.
     Gone,
-    /// An answer of so many bytes has left.
-    Sent(usize),
-}
-
-/// Goes with an answer, and reports when that has left.
-struct Unsent(Sender<(Peer, Asking)>, Peer, usize);
-
-impl Drop for Unsent {
-    fn drop(&mut self) {
-        let _ = self.0.send((self.1, Asking::Sent(self.2)));
-    }
 }
 
 /// The queue of the thread that answers from the archive.
@@ -59,9 +45,7 @@ pub fn start_for_archive(node: &Handle) -> anyhow::Result<OldRequests> {
 pub fn run(
     store: &ChainStore,
     mbit_s: NonZeroU32,
-    to_itself: &Sender<(Peer, Asking)>,
-    requests: &Receiver<(Peer, Asking)>,
-    old_requests: &OldRequests,
+    (requests, old_requests): (&Receiver<(Peer, Asking)>, &OldRequests),
     inbox: &Inbox,
 ) {
     let (mut turns, mut has_warned) = (FairQueue::new(mbit_s, Instant::now()), false);
@@ -71,7 +55,6 @@ pub fn run(
             match asking {
                 Asking::For(request) => turns.push(now, peer, request),
                 Asking::Gone => turns.forget(peer),
-                Asking::Sent(bytes) => turns.note_sent(peer, bytes),
             }
         }
         let Some((peer, request)) = turns.pop(now) else { continue };
@@ -85,9 +68,7 @@ pub fn run(
             Ok(Outgoing { to, message }) => {
                 let message = Encoded::new(&message);
                 let bytes = message.bytes();
-                turns.note_unsent(peer, bytes);
-                let unsent = Unsent(to_itself.clone(), peer, bytes);
-                inbox.push(Command::Send(to, message.holding(unsent)));
+                inbox.push(Command::Send(to, message));
                 bytes
             }
             // The asker turns to another peer, and old damage is no reason to stop voting.
@@ -110,7 +91,6 @@ struct FairQueue<T> {
     /// When the rate of all peers together allows the next answer.
     free_at: Instant,
     peers: BTreeMap<Peer, Asker<T>>,
-    unsent_bytes: BTreeMap<Peer, usize>,
 }
 
 struct Asker<T> {
@@ -120,7 +100,7 @@ struct Asker<T> {
 
 impl<T> FairQueue<T> {
     fn new(mbit_s: NonZeroU32, now: Instant) -> Self {
-        Self { mbit_s, free_at: now, peers: BTreeMap::new(), unsent_bytes: BTreeMap::new() }
+        Self { mbit_s, free_at: now, peers: BTreeMap::new() }
     }
 
     fn push(&mut self, now: Instant, peer: Peer, request: T) {
@@ -135,21 +115,8 @@ impl<T> FairQueue<T> {
         self.peers.entry(peer).and_modify(|waiting| waiting.requests.clear());
     }
 
-    fn note_unsent(&mut self, peer: Peer, bytes: usize) {
-        *self.unsent_bytes.entry(peer).or_default() += bytes;
-    }
-
-    fn note_sent(&mut self, peer: Peer, bytes: usize) {
-        self.unsent_bytes.entry(peer).and_modify(|unsent| *unsent -= bytes);
-        self.unsent_bytes.retain(|_, unsent| *unsent > 0);
-    }
-
     fn next(&self) -> Option<(Instant, Peer)> {
-        let is_crowded = self.unsent_bytes.values().sum::<usize>() >= 16 * UNSENT_BYTES;
-        let has_room =
-            |peer| self.unsent_bytes.get(peer).is_none_or(|it| *it < UNSENT_BYTES && !is_crowded);
-        let waiting =
-            self.peers.iter().filter(|(peer, it)| !it.requests.is_empty() && has_room(peer));
+        let waiting = self.peers.iter().filter(|(_, waiting)| !waiting.requests.is_empty());
         let (free_at, peer) = waiting.map(|(peer, waiting)| (waiting.free_at, *peer)).min()?;
         Some((free_at.max(self.free_at), peer))
     }
@@ -192,21 +159,6 @@ mod tests {
         let now = start + BURST;
         turns.push(now, validator, ());
         assert_eq!((turns.pop(now), turns.peers.len()), (Some((validator, ())), 1));
-    }
-
-    #[test]
-    fn a_peer_whose_answers_wait_on_its_link_gets_no_more_and_holds_up_nobody() {
-        let (now, peers) = (Instant::now(), (0..20).map(Peer::Guest));
-        let mut turns = FairQueue::new(NonZeroU32::MAX, now);
-        peers.clone().for_each(|peer| (0..4).for_each(|_| turns.push(now, peer, ())));
-        while let Some((peer, ())) = turns.pop(now) {
-            turns.note_unsent(peer, UNSENT_BYTES - 1);
-        }
-        assert!(turns.unsent_bytes.keys().copied().eq(peers));
-        assert!(turns.unsent_bytes.values().sum::<usize>() < 30 * UNSENT_BYTES);
-        assert_eq!(turns.patience(now), Duration::MAX);
-        turns.note_sent(Peer::Guest(19), UNSENT_BYTES - 1);
-        assert_eq!(turns.pop(now), Some((Peer::Guest(19), ())));
     }
 
     #[test]

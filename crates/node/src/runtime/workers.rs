@@ -99,9 +99,8 @@ pub fn start(
     }
     let own = post.clone();
     process::spawn("checks", Priority::Normal, inbox, move |_| run_checks(&queues.checks, &own))?;
-    let to_server = post.to_server();
     process::spawn("serve", Priority::Low, inbox, move |inbox| {
-        serve::run(&served, rate, &to_server, &queues.serve, &old_requests, inbox);
+        serve::run(&served, rate, (&queues.serve, &old_requests), inbox);
         Ok(())
     })?;
     Ok(head_start)
