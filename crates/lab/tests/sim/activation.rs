@@ -91,6 +91,7 @@ fn running_restarted_and_new_nodes_derive_one_committee_around_the_cut_off() {
         network.run_until(Height(height));
         assert_eq!(has_registered(&network, id), height <= 25);
     }
+    network.use_links_of(&setup(10));
     network.kill(0);
     network.wipe(1);
     network.start(0..2);

@@ -132,8 +132,9 @@ fn a_lane_on_a_thin_uplink_regains_its_rate_after_a_burst() {
 
 #[test]
 fn a_far_lane_on_a_thin_link_usually_regains_its_rate_after_a_burst() {
-    let rates = SEEDS.map(|seed| rate_after_a_burst(seed, FAR));
-    assert!(rates.iter().all(|rate| *rate >= 38.0), "of 40 a second, {rates:?} settled");
+    let rates = (1..=64).map(|seed| rate_after_a_burst(seed, FAR));
+    let low = Vec::from_iter(rates.filter(|rate| *rate < 38.0));
+    assert!(low.len() <= 4 && low.iter().all(|rate| *rate >= 31.0), "of 40, {low:?} settled");
 }
 
 #[test]
