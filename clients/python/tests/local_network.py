@@ -11,18 +11,30 @@ from typing import Self
 from unittest.mock import patch
 
 import httpx
+import pytest
 
 from keyturn import Client, Genesis, Wallet
 
 REPOSITORY = Path(__file__).parents[3]
 BINARY = Path(os.environ.get("KEYTURN_BIN", REPOSITORY / "target/debug/keyturn")).resolve()
+# The last release that runs protocol versions before this one.
+RELEASE, OLDEST_LIVE = os.environ.get("KEYTURN_RELEASE_0_4"), 6
 
 
 class LocalNetwork:
+    """With `release`, 0.4.1 makes the network and runs its nodes and commands, until `upgrade`."""
+
     def __init__(
-        self, directory: Path, *options: str, version: int | None = None, window_blocks: int = 200
+        self,
+        directory: Path,
+        *options: str,
+        version: int | None = None,
+        window_blocks: int = 200,
+        release: bool = False,
     ) -> None:
-        self.directory = directory
+        if release and not RELEASE:
+            pytest.skip("needs release 0.4.1, in KEYTURN_RELEASE_0_4")
+        self.directory, self.binary = directory, RELEASE if release else BINARY
         self.run(
             "localnet",
             "init",
@@ -48,7 +60,7 @@ class LocalNetwork:
     ) -> subprocess.CompletedProcess[str]:
         usual = {"KEYTURN_NETWORK": "net/network.json", "XDG_STATE_HOME": str(self.directory)}
         return subprocess.run(
-            [BINARY, "--json", *map(str, arguments)],
+            [self.binary, "--json", *map(str, arguments)],
             cwd=self.directory,
             env={name: it for name, it in (usual | environment).items() if it is not None},
             capture_output=True,
@@ -80,6 +92,14 @@ class LocalNetwork:
             )
         for url in self.urls:
             self.run("schedule", "wait", "--node", url, "--proposal", proposed["proposal"])
+
+    def upgrade(self) -> None:
+        """Raises the version to 6 if it is lower. This build then runs all nodes and commands."""
+        if self.run("schedule", "show", "--node", self.urls[0])["version"] < OLDEST_LIVE:
+            self.enact(f"--protocol-version={OLDEST_LIVE}")
+        self.localnet("down")
+        self.binary = BINARY
+        self.localnet("up")
 
     def client(self, **options) -> Client:
         return Client(self.genesis, self.urls, **{"timeout_s": 300} | options)

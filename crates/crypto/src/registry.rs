@@ -13,11 +13,8 @@ use crate::{Accelerator, SuiteError, schemes};
 pub(crate) const REGISTRY: &[Entry] = &[
     schemes::ed25519::ENTRY,
     schemes::ml_dsa_65::ENTRY,
-    #[cfg(feature = "protocol-2")]
     schemes::ml_dsa_87::ENTRY,
-    #[cfg(feature = "protocol-2")]
     schemes::slh_dsa::FAST,
-    #[cfg(feature = "protocol-2")]
     schemes::slh_dsa::SMALL,
 ];
 
@@ -142,16 +139,22 @@ impl ProtocolVersion {
     pub const V5: Self = Self(5);
     pub const V6: Self = Self(6);
     pub const V7: Self = Self(7);
+    /// The oldest version under which this release signs. Those before it have known forks and
+    /// double payments, and their blocks only replay.
+    pub const OLDEST_LIVE: Self = Self::V6;
 
-    /// The newest version that this binary can run. Each version has the schemes of those before
-    /// it, so a build without those of version 2 runs only the first.
+    /// The newest version that this binary can run.
     pub fn newest() -> Self {
-        if cfg!(feature = "protocol-2") { Self::V7 } else { Self::FIRST }
+        Self::V7
     }
 
     /// The version that a new network gets.
     pub fn usual() -> Self {
-        Self::newest().min(Self::V6)
+        Self::V6
+    }
+
+    pub fn is_live(self) -> bool {
+        self >= Self::OLDEST_LIVE
     }
 
     pub fn allows(self, scheme: Scheme) -> bool {

@@ -3,6 +3,5 @@
 pub mod ed25519;
 mod ml_dsa;
 pub mod ml_dsa_65;
-#[cfg(feature = "protocol-2")]
 pub mod ml_dsa_87;
 pub mod slh_dsa;

@@ -166,7 +166,6 @@ fn a_disk_that_cannot_tell_copies_is_refused_and_a_record_that_leaves_it_is_a_co
 
 /// Release 0.3 opens every directory whose fence has the format of one on version 4.
 #[test]
-#[cfg(feature = "protocol-2")]
 #[should_panic(expected = "release 0.3 would open it")]
 fn known_limit_a_directory_on_version_5_stops_release_0_3_before_it_rewrites_the_record() {
     let [before, after] = [4, 5].map(fence_in);
@@ -174,19 +173,15 @@ fn known_limit_a_directory_on_version_5_stops_release_0_3_before_it_rewrites_the
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 fn a_directory_on_version_6_stops_earlier_releases_before_they_rewrite_the_record() {
     assert_eq!([5, 6].map(fence_in), [2, 3]);
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn the_raise_to_version_6_lifts_the_fence_and_damage_does_not_lower_it() {
-    use crate::operators::{activation, pass};
-
-    let sandbox = Sandbox::new();
-    let net = sandbox.network(&crate::support::at_version(5, quick(1)));
-    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 6"));
+    let sandbox = Sandbox::of_release();
+    let net = sandbox.upgrade(&sandbox.network(&crate::support::at_version(5, quick(1))));
     net.stop(&[0]).unwrap();
     let fence = net.home(0).data_dir().join(FENCE);
     let raised = fs::read(&fence).unwrap();
@@ -196,11 +191,9 @@ fn the_raise_to_version_6_lifts_the_fence_and_damage_does_not_lower_it() {
     assert_eq!(fs::read(&fence).unwrap(), raised);
 }
 
-#[cfg(feature = "protocol-2")]
 const FENCE: &str = "sealed/999999999999.sealed";
 
 /// The format version of a data directory whose network was founded on this protocol `version`.
-#[cfg(feature = "protocol-2")]
 fn fence_in(version: u16) -> u8 {
     let sandbox = Sandbox::new();
     let data = sandbox.network(&crate::support::at_version(version, quick(1))).home(0).data_dir();

@@ -141,7 +141,6 @@ fn no_money_is_sent_to_a_blank_key_even_where_the_chain_would_take_it() {
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 fn a_late_key_that_the_pending_proposal_erases_is_no_success() {
     use crate::operators::{activation, homes, pass};
 
@@ -162,7 +161,6 @@ fn a_late_key_that_the_pending_proposal_erases_is_no_success() {
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 fn a_registration_is_no_success_if_a_lost_key_takes_force_all_the_same() {
     for (version, status) in [(5, 1), (6, 0)] {
         let sandbox = Sandbox::new();

@@ -159,7 +159,6 @@ fn only_a_bad_receipt_fails_a_run() {
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 fn bulks_count_as_their_payments_and_need_version_3() {
     let (old, sandbox) = (Sandbox::new(), Sandbox::new());
     let load = format!("{LOAD} --rate 250 --seconds 2 --bulk 16 --timeout 150 --history rows");

@@ -21,16 +21,12 @@ mod following;
 mod foresight;
 mod forgery;
 mod full_disk;
-#[cfg(feature = "protocol-2")]
 mod gateway;
 mod giving_up;
-#[cfg(feature = "protocol-2")]
 mod going_back;
 mod golden;
-#[cfg(feature = "protocol-2")]
 mod guarded;
 mod halted;
-#[cfg(feature = "protocol-2")]
 mod hindrances;
 mod histories;
 mod history;
@@ -39,7 +35,6 @@ mod imported_keys;
 mod keys;
 mod load;
 mod localnet;
-#[cfg(feature = "protocol-2")]
 mod members;
 mod newcomers;
 mod node;
@@ -56,9 +51,9 @@ mod proxied;
 mod purposes;
 mod readiness;
 mod receipts;
-#[cfg(feature = "protocol-2")]
 mod reference;
 mod relay;
+mod release;
 mod replaced_keys;
 mod restarts;
 mod retirement;
@@ -71,14 +66,10 @@ mod signer;
 mod signer_floods;
 mod support;
 mod token;
-#[cfg(feature = "protocol-2")]
 mod upgrade;
-#[cfg(feature = "protocol-2")]
 mod upgrade_from_0_4;
 mod verdicts;
 mod version_3;
-#[cfg(feature = "protocol-2")]
 mod version_4;
-#[cfg(feature = "protocol-2")]
 mod version_5;
 mod wallets;

@@ -19,7 +19,6 @@ fn with_bank(init: &Init) -> (Sandbox, keyturn::localnet::Localnet) {
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 #[ignore = "needs release 0.3, in KEYTURN_RELEASE_0_3"]
 fn a_file_is_signed_offline_singly_or_in_bulks_and_paid_once() {
     for (version, signatures) in [(1, 299), (3, 2)] {

@@ -97,7 +97,6 @@ fn a_proposal_is_made_anew_if_its_height_passes_and_the_operator_named_none() {
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 fn a_height_in_a_nodes_list_of_orders_is_reported_only_once_it_is_proved() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&crate::support::version_4(quick(1)));
@@ -185,7 +184,6 @@ fn beside_a_stalled_node_with_later_blocks_no_node_passes_an_old_state_off_as_th
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 fn a_node_that_gives_true_handovers_slowly_is_overtaken() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));

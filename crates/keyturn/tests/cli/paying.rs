@@ -165,13 +165,11 @@ fn a_wrong_command_line_is_answered_in_json_too() {
     assert!(sandbox.fails("bad_input", "account show test:0").contains("net/test-accounts.json"));
 }
 
-#[cfg(feature = "protocol-2")]
 pub fn version_3(validators: usize) -> Init {
     Init { protocol_version: Some(keyturn_crypto::ProtocolVersion::V3), ..short_window(validators) }
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 fn a_file_in_bulks_is_safe_to_kill_and_to_reorder() {
     const ROWS: usize = 40_000;
     let sandbox = Sandbox::new();

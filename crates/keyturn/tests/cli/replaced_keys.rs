@@ -10,7 +10,6 @@ use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, quick};
 
 #[test]
-#[cfg(feature = "protocol-2")]
 fn no_account_is_given_the_keys_that_a_holder_has_replaced() {
     let sandbox = Sandbox::new();
     sandbox.network(&quick(1));
@@ -41,7 +40,6 @@ fn no_account_is_given_the_keys_that_a_holder_has_replaced() {
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 fn a_holder_who_rekeys_while_the_change_waits_is_not_installed() {
     let sandbox = Sandbox::new();
     sandbox.network(&quick(1));
@@ -64,7 +62,6 @@ fn a_holder_who_rekeys_while_the_change_waits_is_not_installed() {
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 fn no_account_is_given_a_holder_whom_the_named_joint_account_has_replaced() {
     let sandbox = Sandbox::new();
     sandbox.network(&quick(1));
@@ -201,7 +198,6 @@ fn at_a_terminal_a_rekey_waits_for_the_backup() {
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 #[should_panic(expected = "the replaced keys hold the money")]
 fn known_limit_a_copy_from_before_a_rekey_on_another_network_gets_no_account() {
     let [first, second] = [Sandbox::new(), Sandbox::new()];

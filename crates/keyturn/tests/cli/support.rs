@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use keyturn::commands::block_on;
@@ -14,6 +15,7 @@ use keyturn_store::SigningRecord;
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::release::{RELEASE_FOLDER, release};
 use crate::scratch::Scratch;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_keyturn");
@@ -21,7 +23,11 @@ pub const BINARY: &str = env!("CARGO_BIN_EXE_keyturn");
 pub const DEADLINE: Duration = Duration::from_secs(180);
 
 /// A temporary directory. Every node whose home is inside is killed when it is dropped.
-pub struct Sandbox(Scratch);
+pub struct Sandbox {
+    scratch: Scratch,
+    /// Whether `keyturn` is release 0.4.1 here, and not this build.
+    pub(crate) runs_release: AtomicBool,
+}
 
 /// A small network with quick blocks and short epochs.
 pub fn quick(validators: usize) -> Init {
@@ -36,17 +42,16 @@ pub fn quick(validators: usize) -> Init {
 
 /// The same network on the protocol version of release 0.3.
 pub fn version_4(init: Init) -> Init {
-    Init { protocol_version: Some(ProtocolVersion::V4.min(ProtocolVersion::newest())), ..init }
+    Init { protocol_version: Some(ProtocolVersion::V4), ..init }
 }
 
-#[cfg(feature = "protocol-2")]
 pub fn at_version(version: u16, init: Init) -> Init {
     Init { protocol_version: Some(ProtocolVersion(version)), ..init }
 }
 
 /// `init` at the last protocol version that has dead ends, and no record of sent orders.
 pub fn before_version_4(init: Init) -> Init {
-    Init { protocol_version: Some(ProtocolVersion::V3.min(ProtocolVersion::newest())), ..init }
+    Init { protocol_version: Some(ProtocolVersion::V3), ..init }
 }
 
 /// A wallet finds its earlier payments in the statement on the first, and by its sent record on the second.
@@ -56,11 +61,11 @@ pub fn before_and_from_version_4(init: Init) -> [Init; 2] {
 
 impl Sandbox {
     pub fn new() -> Self {
-        Self(Scratch::new())
+        Self { scratch: Scratch::new(), runs_release: AtomicBool::new(false) }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
-        self.0.path().join(name)
+        self.scratch.path().join(name)
     }
 
     /// Starts a network in `net`. Commands then use it unless they name another.
@@ -78,12 +83,26 @@ impl Sandbox {
     }
 
     pub fn stopped_network(&self, init: &Init) -> Localnet {
-        Localnet::init(&self.path("net"), init).unwrap().with_binary(BINARY)
+        let dir = self.path("net");
+        if self.runs_release.load(Ordering::Relaxed) {
+            return Localnet::init_by(release().as_ref(), &dir, init)
+                .unwrap()
+                .with_binary(release());
+        }
+        Localnet::init(&dir, init).unwrap().with_binary(BINARY)
+    }
+
+    /// The `keyturn` that its commands run.
+    pub fn program(&self) -> &'static str {
+        if self.runs_release.load(Ordering::Relaxed) { release() } else { BINARY }
     }
 
     /// `program`, run in this directory with `keyturn` on its path and none of the user's settings.
     pub fn command(&self, program: &str) -> Command {
-        let binaries = Path::new(BINARY).parent().unwrap();
+        let binaries = match self.runs_release.load(Ordering::Relaxed) {
+            true => self.path(RELEASE_FOLDER),
+            false => Path::new(BINARY).parent().unwrap().to_owned(),
+        };
         let path = format!("{}:{}", binaries.display(), std::env::var("PATH").unwrap());
         // To search a changed path, `Command` forks, which holds up every thread of every test.
         let mut places = std::env::split_paths(&path).map(|folder| folder.join(program));
@@ -93,7 +112,7 @@ impl Sandbox {
             command.env_remove(name);
         }
         command.env("XDG_STATE_HOME", self.path("state-home"));
-        command.current_dir(self.0.path()).env("PATH", path);
+        command.current_dir(self.scratch.path()).env("PATH", path);
         command
     }
 
@@ -108,7 +127,7 @@ impl Sandbox {
     pub fn snapshot(&self, from: impl AsRef<Path>, to: impl AsRef<Path>) {
         let (from, to) = (from.as_ref(), to.as_ref());
         assert!(self.command("cp").arg("-a").args([from, to]).status().unwrap().success());
-        relabel_records(&self.0.path().join(to));
+        relabel_records(&self.scratch.path().join(to));
     }
 
     /// Makes the next command one of a machine that has never run any.
@@ -118,7 +137,7 @@ impl Sandbox {
 
     /// `keyturn --json` with `words`, which are split at spaces.
     pub fn keyturn(&self, words: &str) -> Command {
-        let mut command = self.command(BINARY);
+        let mut command = self.command(self.program());
         command.env("KEYTURN_NETWORK", "net/network.json").args(words.split_whitespace());
         command.arg("--json");
         command
@@ -151,7 +170,9 @@ impl Sandbox {
 
 impl Drop for Sandbox {
     fn drop(&mut self) {
-        kill_nodes(self.0.path());
+        kill_nodes(self.scratch.path());
+        let has_tested_nothing = *self.runs_release.get_mut() && !std::thread::panicking();
+        assert!(!has_tested_nothing, "this build never took over from release 0.4.1");
     }
 }
 

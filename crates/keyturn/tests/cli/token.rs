@@ -154,7 +154,6 @@ fn keys_that_name_no_owner_are_neither_registered_nor_erased() {
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 #[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
 fn a_wallet_of_release_0_2_does_not_sign_for_another_holder_in_its_token() {
     let sandbox = Sandbox::new();
@@ -332,7 +331,6 @@ fn a_stale_pin_never_locks_the_token() {
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 #[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
 fn a_wallet_in_a_token_gets_its_new_keys_there() {
     use crate::operators::{activation, pass};
@@ -359,7 +357,6 @@ fn a_wallet_in_a_token_gets_its_new_keys_there() {
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 #[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
 fn a_wallet_pays_straight_from_its_token_and_a_failure_to_sign_sends_nothing() {
     let sandbox = Sandbox::new();

@@ -125,7 +125,6 @@ fn a_registration_that_has_committed_is_no_failure_whatever_the_answer() {
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 fn a_long_registration_is_signed_by_its_digest() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));
@@ -183,7 +182,6 @@ fn a_signer_that_cannot_read_its_keys_changes_none() {
 }
 
 /// A hybrid network whose validator 3 has no keys and is granted some, and the command that claims them.
-#[cfg(feature = "protocol-2")]
 fn with_a_grant(init: &Init) -> (Sandbox, keyturn::localnet::Localnet, String) {
     let sandbox = Sandbox::new();
     let net = sandbox.network(init);
@@ -205,7 +203,6 @@ fn with_a_grant(init: &Init) -> (Sandbox, keyturn::localnet::Localnet, String) {
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 fn a_claim_outlasts_a_step_that_is_proposed_just_after_it() {
     let (sandbox, net, claim) = with_a_grant(&Init { epoch_blocks: Some(50), ..quick(4) });
     sandbox.ok(&format!("key register --scheme ml-dsa-87 {}", homes(0..3)));
@@ -224,7 +221,6 @@ fn a_claim_outlasts_a_step_that_is_proposed_just_after_it() {
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 fn a_claim_that_the_pending_step_would_erase_is_refused() {
     let (sandbox, net, claim) = with_a_grant(&quick(4));
     let step = pass(&sandbox, 0..3, "--suite ed25519+ml-dsa-65+ml-dsa-87 --at 100000");
@@ -236,7 +232,6 @@ fn a_claim_that_the_pending_step_would_erase_is_refused() {
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 fn a_limit_that_leaves_no_room_for_its_quotas_is_refused() {
     let sandbox = Sandbox::new();
     sandbox.network(&Init { accounts: Some(2), ..quick(1) });
@@ -251,7 +246,6 @@ fn a_limit_that_leaves_no_room_for_its_quotas_is_refused() {
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 fn a_limit_is_not_approved_once_new_accounts_have_left_no_room_for_its_quotas() {
     let sandbox = Sandbox::new();
     sandbox.network(&Init { accounts: Some(2), ..quick(2) });

@@ -1,11 +1,7 @@
-//! The demo on a network that starts on an older build, and has to be upgraded for the last act.
-
-use keyturn_chain::control::Change;
-use keyturn_crypto::ProtocolVersion;
+//! The demo on a network that starts on an older build, and is upgraded before the last act.
 
 use crate::failure::Result;
 use crate::localnet::{Builds, Localnet};
-use crate::operator::Terms;
 use crate::output::progress;
 
 /// Starts the validators that are to run another build, and returns them.
@@ -19,7 +15,7 @@ pub fn start_other_build(localnet: &Localnet, builds: &Builds) -> Result<Vec<usi
     localnet.clone().with_binary(program).start(&others)
 }
 
-/// Restarts `others` on this build, one at a time, and then raises the protocol version.
+/// Restarts `others` on this build, one at a time.
 pub async fn to_this_build(localnet: &Localnet, others: &[usize]) -> Result<()> {
     for &index in others {
         progress(format_args!("Validator {index} restarts on this build"));
@@ -28,11 +24,6 @@ pub async fn to_this_build(localnet: &Localnet, others: &[usize]) -> Result<()> 
         let restart = move || network.stop(&[index]).and_then(|_| network.start(&[index]));
         tokio::task::spawn_blocking(restart).await??;
         localnet.wait_until_voting(&[index]).await?;
-    }
-    let newest = ProtocolVersion::usual();
-    if localnet.genesis()?.version < newest {
-        progress(format_args!("The operators agree to move to protocol version {newest}"));
-        localnet.enact(Change::Version(newest), Terms::default()).await?;
     }
     Ok(())
 }

@@ -1,45 +1,27 @@
 //! Real nodes that keep their history in an archive.
 
-#[cfg(feature = "protocol-2")]
 mod behind;
 mod bucket;
 mod damage;
-#[cfg(feature = "protocol-2")]
 mod deleting;
-#[cfg(feature = "protocol-2")]
 mod each_file;
-#[cfg(feature = "protocol-2")]
 mod exporting;
-#[cfg(feature = "protocol-2")]
 mod gaps;
 mod gate;
-#[cfg(feature = "protocol-2")]
 mod harms;
-#[cfg(feature = "protocol-2")]
 mod joining;
-#[cfg(feature = "protocol-2")]
 mod keepers;
-#[cfg(feature = "protocol-2")]
 mod long_orders;
 mod mending;
 mod objects;
-#[cfg(feature = "protocol-2")]
 mod overtaken;
-#[cfg(feature = "protocol-2")]
 mod recovering;
-#[cfg(feature = "protocol-2")]
 mod references;
-#[cfg(feature = "protocol-2")]
 mod restoring;
-#[cfg(feature = "protocol-2")]
 mod seeded;
-#[cfg(feature = "protocol-2")]
 mod sharing;
-#[cfg(feature = "protocol-2")]
 mod shelf;
-#[cfg(feature = "protocol-2")]
 mod upgrading;
-#[cfg(feature = "protocol-2")]
 mod verdicts;
 
 use std::fs;

@@ -1,21 +1,14 @@
 //! The files that each release wrote, which every later build must read as that one did.
 
-#[cfg(feature = "protocol-2")]
 mod archive_by_hash;
 mod format_1;
 mod home;
-#[cfg(feature = "protocol-2")]
 mod overfull_log;
 mod release_0_2;
-#[cfg(feature = "protocol-2")]
 mod release_0_3;
-#[cfg(feature = "protocol-2")]
 mod release_0_4;
-#[cfg(feature = "protocol-2")]
 mod version_4;
-#[cfg(feature = "protocol-2")]
 mod version_5;
-#[cfg(feature = "protocol-2")]
 mod version_6;
 
 use std::collections::BTreeMap;
@@ -99,7 +92,6 @@ fn the_signing_record_of_every_release_keeps_its_contents_and_gains_an_id() {
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 fn the_archive_of_every_release_restores_an_empty_node() {
     use release_0_2::{Running, ok};
     let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();

@@ -3,7 +3,6 @@
 use super::files_of_payments::write;
 use super::{balance, shell, with_bank};
 use crate::paying::short_window;
-#[cfg(feature = "protocol-2")]
 use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, quick, wait_blocks};
 
@@ -70,7 +69,6 @@ fn an_edited_row_that_a_later_run_paid_alone_stops_the_file() {
     assert_stopped(&sandbox, &net.network.apis()[0], "may be a duplicate");
 }
 
-#[cfg(feature = "protocol-2")]
 #[test]
 fn with_no_statement_a_begun_file_is_checked_in_its_blocks_or_else_stopped() {
     let (sandbox, net) = with_bank(&quick(1));
@@ -90,7 +88,6 @@ fn with_no_statement_a_begun_file_is_checked_in_its_blocks_or_else_stopped() {
     assert_eq!(balance(&sandbox), 995);
 }
 
-#[cfg(feature = "protocol-2")]
 #[test]
 fn a_node_that_hides_the_paid_rows_does_not_turn_the_check_off() {
     let (sandbox, net) = with_bank(&quick(1));
@@ -106,7 +103,6 @@ fn a_node_that_hides_the_paid_rows_does_not_turn_the_check_off() {
     assert_stopped(&sandbox, &format!("{},{}", liar.url, far.url), "may be a duplicate");
 }
 
-#[cfg(feature = "protocol-2")]
 #[test]
 fn an_edited_creation_time_stops_a_begun_file() {
     let (sandbox, _net) = super::fates::with_dated_bank(40);
@@ -118,7 +114,6 @@ fn an_edited_creation_time_stops_a_begun_file() {
     sandbox.fails("reused", "payment draft day.csv --from bank --out draft");
 }
 
-#[cfg(feature = "protocol-2")]
 #[test]
 fn results_whose_other_rows_are_in_doubt_show_an_edited_first_row() {
     let (sandbox, net) = with_bank(&short_window(1));
@@ -146,13 +141,11 @@ fn results_show_an_edited_row_though_no_other_row_is_paid() {
     assert_eq!(balance(&sandbox), 999, "it is paid again");
 }
 
-#[cfg(feature = "protocol-2")]
 #[test]
 fn a_killed_first_run_ties_its_paid_rows_to_the_file_though_all_are_edited() {
     kill_the_first_run(&[], PAY);
 }
 
-#[cfg(feature = "protocol-2")]
 #[test]
 fn a_killed_submission_of_a_draft_ties_its_paid_rows_to_the_file_too() {
     let draft = "payment draft day.csv --from bank --out draft";
@@ -162,7 +155,6 @@ fn a_killed_submission_of_a_draft_ties_its_paid_rows_to_the_file_too() {
     );
 }
 
-#[cfg(feature = "protocol-2")]
 fn kill_the_first_run(preparations: &[&str], command: &str) {
     let (sandbox, net) = with_bank(&quick(1));
     write_rows(&sandbox, &["PAY-A,1", "PAY-B,2"]);

@@ -185,7 +185,6 @@ fn with_payments_of_release_0_1(texts: &[String]) -> Sandbox {
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 #[ignore = "needs release 0.3, in KEYTURN_RELEASE_0_3"]
 fn a_trimmed_reference_finds_what_release_0_1_paid_from_a_column_of_any_width() {
     let texts =
@@ -224,7 +223,6 @@ fn results_of_release_0_1_with_a_uuid_are_read_back() {
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 fn a_signed_bulk_is_not_sent_once_a_row_is_paid_under_a_former_spelling() {
     let (sandbox, _net) = with_bank(&quick(1));
     write(&sandbox, "to,amount,reference\nTO,1,INV-1\nTO,1,INV-2\n");

@@ -1,50 +1,33 @@
 //! A bank's mishaps: retries on pruning nodes, wrong paths, rotated files, interrupts and damage.
 
-#[cfg(feature = "protocol-2")]
 mod agreement;
 mod damage;
-#[cfg(feature = "protocol-2")]
 mod dated;
 mod duplicates;
-#[cfg(feature = "protocol-2")]
 mod fates;
 mod files_of_payments;
-#[cfg(feature = "protocol-2")]
 mod frozen;
-#[cfg(feature = "protocol-2")]
 mod joint;
-#[cfg(feature = "protocol-2")]
 mod kept_record;
-#[cfg(feature = "protocol-2")]
 mod killed;
-#[cfg(feature = "protocol-2")]
 mod lasting;
 mod many_receivers;
-#[cfg(feature = "protocol-2")]
 mod member;
-#[cfg(feature = "protocol-2")]
 mod old_records;
-#[cfg(feature = "protocol-2")]
 mod open_drafts;
 mod outputs;
 mod pipes;
 mod redated;
 mod resaved;
-#[cfg(feature = "protocol-2")]
 mod results;
 mod retries;
 mod rollback;
 mod rotation;
-#[cfg(feature = "protocol-2")]
 pub mod sent_record;
-#[cfg(feature = "protocol-2")]
 mod signing;
-#[cfg(feature = "protocol-2")]
 mod teller;
 mod two_networks;
-#[cfg(feature = "protocol-2")]
 mod unnamed;
-#[cfg(feature = "protocol-2")]
 mod verdicts;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -112,7 +95,6 @@ fn pay_quoted(sandbox: &Sandbox, text: &str) -> Value {
 }
 
 /// Sends `payment` as a program does that signs for itself, and gives its id.
-#[cfg(feature = "protocol-2")]
 pub fn send_unchecked(
     sandbox: &Sandbox,
     net: &Localnet,

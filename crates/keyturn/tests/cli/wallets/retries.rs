@@ -60,7 +60,6 @@ fn no_call_of_the_library_pays_a_reference_twice() {
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 fn the_chain_refuses_a_reference_that_a_program_signs_again_after_the_window() {
     sign_again_after_the_window(&crate::support::at_version(5, short_window(1)));
 }
@@ -68,7 +67,7 @@ fn the_chain_refuses_a_reference_that_a_program_signs_again_after_the_window() {
 #[test]
 #[should_panic(expected = "the chain takes it again")]
 fn known_limit_before_version_5_the_chain_refuses_a_reference_that_is_signed_again_late() {
-    let protocol_version = Some(ProtocolVersion::V4.min(ProtocolVersion::newest()));
+    let protocol_version = Some(ProtocolVersion::V4);
     sign_again_after_the_window(&Init { protocol_version, ..short_window(1) });
 }
 
@@ -90,7 +89,6 @@ fn sign_again_after_the_window(init: &Init) {
 }
 
 #[test]
-#[cfg(feature = "protocol-2")]
 fn a_wallet_whose_orders_are_gone_repeats_none_and_can_still_move_its_money() {
     let (sandbox, net) = with_bank(&crate::support::at_version(4, short_window(1)));
     sandbox.ok(&format!("{PAY} rent"));
