@@ -5,12 +5,10 @@ use std::fmt;
 
 use aws_lc_rs::hmac;
 use borsh::{BorshDeserialize, BorshSerialize};
-use hpke::kem::XWing;
-use hpke::{Kem, Serializable};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::{Domain, Hash, PemError, pem};
+use crate::{Domain, Hash, OpeningKey, PemError, pem};
 
 const SALT: Domain = Domain::new("keyturn/1/message-salt");
 const COMMITMENT: Domain = Domain::new("keyturn/1/message-commitment");
@@ -128,12 +126,17 @@ impl MemberSecret {
 
     /// The newest one.
     pub fn message_key(&self) -> MessageKey {
-        public_key(self.message_seeds.last().expect("it has one"))
+        self.opening_keys().next().expect("it has one").public().clone()
+    }
+
+    /// The private halves of its message keys, from the newest.
+    pub fn opening_keys(&self) -> impl Iterator<Item = OpeningKey> {
+        self.message_seeds.iter().rev().map(|(scheme, seed)| OpeningKey::new(*scheme, seed))
     }
 
     /// Whether `key` is its newest message key or an earlier one.
     pub fn has(&self, key: &MessageKey) -> bool {
-        self.message_seeds.iter().rev().any(|own| public_key(own) == *key)
+        self.opening_keys().any(|own| own.public() == key)
     }
 
     /// It with a new message key, which nothing that it had before reveals.
@@ -161,11 +164,6 @@ impl MemberSecret {
         let message_seeds = seeds.into_iter().map(|(scheme, seed)| (scheme, seed.into())).collect();
         Ok(Self { secret: secret.into(), message_seeds })
     }
-}
-
-fn public_key((scheme, seed): &(MessageScheme, Seed)) -> MessageKey {
-    assert_eq!(*scheme, MessageScheme::X_WING, "no other scheme's key is made or read");
-    MessageKey { scheme: *scheme, bytes: XWing::derive_keypair(&**seed).1.to_bytes().to_vec() }
 }
 
 /// HMAC-SHA-256 of `domain` and `parts`, whose lengths that domain fixes.
