@@ -3,6 +3,8 @@
 **Problem.** On 150 machines with 29% of the weight down, 12,000 lattice payments a second waited 6 s, and 24 s at the busiest entry node. The chain carried the whole rate, and the median machine was half idle.
 Three rules each judged the load by themselves: admission's window, the lane's window on its links, and the sending again of whatever had no outcome after three blocks.
 
+The windows stayed behind the switch `credit = false` until ffb91da8, the last commit that has them.
+
 ## Why the busiest node starved
 
 A lane's batch held its part of half a block: 65 lattice payments with 150 validators and blocks of 64 MiB, or 260 a second. The busiest node got 2,400, so it lived on passing. Blocks took about a second, and these rules then stopped that. We found them by reading.

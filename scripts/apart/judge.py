@@ -40,7 +40,7 @@ def give_verdict(machine: Machine) -> None:
         *("--node", ",".join(map(plan.api, range(len(plan.validators))))),
         *("--plot", machine.results / "waits.svg", "--waves", "waves.json"),
         *("--stretches", ",".join(map(str, accumulate(stretches, initial=0)))),
-        *("--spans", ",".join(f"{start}-{end}" for start, end in sorted(spans(plan)))),
+        *(word for start, end in sorted(spans(plan)) for word in ("--spans", f"{start}-{end}")),
         *(word for record in records for word in ("--packed", record)),
     )
     with ThreadPoolExecutor(len(records)) as pool:

@@ -52,7 +52,6 @@ impl Simulation {
                 ticks: Some(rng.one_of([1, 2, 2, if seed.0.is_multiple_of(3) { 8 } else { 4 }])),
                 keeps: rng.one_of([None, Some(1), Some(400)]),
                 reach: rng.one_of([None, Some(Duration::MAX), Some(Duration::MAX)]),
-                credit: turned(1, false),
                 vote_links: turned(2, false),
                 late_relays: turned(3, true),
                 early_relays: turned(4, false),

@@ -15,10 +15,10 @@ const ENTRY: usize = 0;
 const STEP: Duration = Duration::from_millis(100);
 
 /// Three columns of near validators. The entry node is so light that it does not lead.
-fn with_relays(validators: usize, credit: bool) -> Simulation {
+fn with_relays(validators: usize) -> Simulation {
     let setup = Setup {
         weights: [vec![1], vec![1000; validators - 1]].concat(),
-        tuning: Tuning { credit: Some(credit), columns: Some(3), ..Tuning::default() },
+        tuning: Tuning { columns: Some(3), ..Tuning::default() },
         latency: Duration::from_millis(4),
         outliers: false,
         epoch_blocks: 1000,
@@ -59,23 +59,15 @@ fn slow_down(network: &mut Simulation) {
 
 #[test]
 fn a_busy_entry_node_is_served_as_well_as_any_while_blocks_are_slow() {
-    let mut network = with_relays(48, true);
+    let mut network = with_relays(48);
     slow_down(&mut network);
     let wait = longest_wait(&mut network, 25, |_, _| {});
     assert!(wait.is_some_and(|blocks| blocks <= 3), "{wait:?}");
 }
 
 #[test]
-fn windows_in_place_of_credit_starve_a_busy_entry_node_while_blocks_are_slow() {
-    let mut network = with_relays(48, false);
-    slow_down(&mut network);
-    let wait = longest_wait(&mut network, 25, |_, _| {});
-    assert!(wait.is_none_or(|blocks| blocks > 6), "{wait:?}");
-}
-
-#[test]
 fn a_busy_entry_nodes_payments_lose_two_blocks_at_most_when_a_wave_of_its_carriers_dies() {
-    let mut network = with_relays(48, true);
+    let mut network = with_relays(48);
     let wave = |network: &mut Simulation, step| {
         if step == 13 {
             network.cut_power(34..48);
@@ -87,7 +79,7 @@ fn a_busy_entry_nodes_payments_lose_two_blocks_at_most_when_a_wave_of_its_carrie
 
 #[test]
 fn carriers_that_swallow_what_they_are_passed_keep_no_payment_out() {
-    let mut network = with_relays(48, true);
+    let mut network = with_relays(48);
     let (liars, is_pass) =
         (1..16, |it: &Message| matches!(it, Message::Consensus(Consensus::Forward(_))));
     network.impose(Rule::lose(ENTRY, liars.clone()).only(is_pass));
@@ -100,7 +92,7 @@ fn carriers_that_swallow_what_they_are_passed_keep_no_payment_out() {
 
 #[test]
 fn a_busy_entry_node_is_served_by_carriers_that_speak_the_old_dialect() {
-    let mut network = with_relays(48, true);
+    let mut network = with_relays(48);
     for wave in [1..15, 15..29] {
         wave.for_each(|machine| network.restart_speaking(machine, Dialect::Four));
         network.wait_until_voting(0..48);
@@ -112,7 +104,7 @@ fn a_busy_entry_node_is_served_by_carriers_that_speak_the_old_dialect() {
 
 #[test]
 fn slow_blocks_make_no_lane_send_a_payment_twice() {
-    let mut network = with_relays(48, true);
+    let mut network = with_relays(48);
     slow_down(&mut network);
     let sent = tap(&mut network);
     longest_wait(&mut network, 20, |_, _| {});
@@ -148,7 +140,7 @@ fn await_far_leader(network: &mut Simulation) -> Height {
 
 #[test]
 fn a_batch_that_has_missed_a_block_is_only_named_to_leaders_that_hold_it() {
-    let mut network = with_relays(24, true);
+    let mut network = with_relays(24);
     let (open, copies) = (await_far_leader(&mut network), count_direct_copies(&mut network, 24));
     let (sent, payment) = (tap(&mut network), network.pay_once_at(ENTRY));
     network.corrupt(network.leader(Round(0)), [Tactic::Censor]);
@@ -160,7 +152,7 @@ fn a_batch_that_has_missed_a_block_is_only_named_to_leaders_that_hold_it() {
 
 #[test]
 fn a_leader_whose_relay_drops_a_batch_gets_it_from_its_lane_for_the_next_block() {
-    let mut network = with_relays(24, true);
+    let mut network = with_relays(24);
     let is_loaded = |item: &Item| matches!(item, Item::Batch(it) if !it.transfers.is_empty());
     network.impose(Rule::lose(ALL, ALL).only(move |it| items_in(it).iter().any(is_loaded)));
     for _ in 0..6 {

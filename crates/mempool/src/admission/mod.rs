@@ -10,7 +10,6 @@ mod delivery;
 mod gathering;
 mod holders;
 mod lookups;
-mod measured;
 mod openings;
 mod reply;
 mod shares;
@@ -84,7 +83,6 @@ pub struct Admission {
     statuses: Option<Hash>,
     /// Why the replica is in no state to take transfers.
     unfit: Option<ApiError>,
-    is_working_off: bool,
 }
 
 impl Admission {
@@ -96,7 +94,6 @@ impl Admission {
             openings: OpeningRation::new(genesis),
             statuses: None,
             unfit: Some(catching_up()),
-            is_working_off: false,
         }
     }
 
@@ -242,11 +239,10 @@ impl Admission {
         let mut is_excused = false;
         if let Some(census) = census {
             let window = &mut self.waiting.window;
-            let (answered, carried) = (held - window.outstanding(), Places::of_block(&block.body));
-            let noted = measured::Block { came: now, answered, carried };
-            window.note_block(noted, census.block_time, census.lanes);
+            let answered = held - window.outstanding();
+            window.note_block();
             is_excused = window.block_share.adapt(&block.body, census, held, answered)
-                || self.is_working_off
+                || window.grant.is_working_off
                 || self.delivery.has_halted(now, census.block_time);
             self.openings.observe(census);
             self.waiting.logs_since = census.logs_since;
@@ -275,8 +271,7 @@ impl Admission {
 
     /// Takes the replica's word on how much this node may hold, whenever that changes.
     pub fn set_credit(&mut self, grant: Grant) {
-        self.waiting.window.limit = window::Limit::Credit(grant.credit);
-        self.is_working_off = grant.is_working_off;
+        self.waiting.window.grant = grant;
     }
 
     /// Call it every second or two. It ends the requests that have waited too long.

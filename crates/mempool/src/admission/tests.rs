@@ -9,7 +9,7 @@ use keyturn_chain::{
 use keyturn_crypto::{Hash, Keys, ProtocolVersion, SignatureError, Signatures};
 
 use super::*;
-use crate::{Limits, OwnLane};
+use crate::{Limits, Pending};
 
 const BLOCK_TIME: Duration = Duration::from_millis(500);
 
@@ -438,14 +438,15 @@ fn a_long_backlog_behind_large_blocks_makes_the_node_busy_and_is_not_offered_aga
         entry.commit(&parts.next().unwrap().iter().chain(others).collect::<Vec<_>>())
     };
 
-    // Light blocks leave it its burst.
     (0..2).for_each(|_| _ = block_with(&mut entry, &others[..800]));
     let mut next_block = |entry: &mut Entry| block_with(entry, &others);
     assert_eq!(entry.refusal(), None);
     entry.admission.set_condition(true, None);
     (0..2).for_each(|_| _ = next_block(&mut entry));
     assert_eq!((next_block(&mut entry), next_block(&mut entry)), (0, 0));
-    assert_eq!((entry.refusal(), entry.admission.occupancy().1), (Some(ErrorCode::Busy), 720));
+    let credit = crate::credit::Load::of(&own[0]).times(720.0);
+    entry.admission.set_credit(Grant { credit, is_working_off: true });
+    assert_eq!(entry.refusal(), Some(ErrorCode::Busy));
 }
 
 #[test]
@@ -622,7 +623,9 @@ fn one_clients_timeout_leaves_a_later_resend_waiting() {
 #[test]
 fn of_a_request_that_does_not_fit_the_rest_is_turned_away_unchecked() {
     let (mut entry, filler) = (Entry::new(), pay(1, 5));
-    entry.send(&vec![&filler; entry.admission.occupancy().1 - 1]);
+    let credit = crate::credit::Load::of(&filler).times(100.0);
+    entry.admission.set_credit(Grant { credit, is_working_off: false });
+    entry.send(&[&filler; 99]);
     entry.admit_all();
     let call = entry.send(&[&pay(2, 5), &pay(3, 5)]);
     assert_eq!(entry.results(call), [(1, Err(ErrorCode::Busy))]);
@@ -720,12 +723,12 @@ fn what_no_client_waits_for_any_longer_leaves_the_lane() {
     let (mut entry, elsewhere, abandoned) = (Entry::new(), pay(1, 5), pay(2, 5));
     entry.send(&[&elsewhere, &abandoned]);
     entry.admit_all();
-    let (mut lane, limits) = (OwnLane::default(), Limits { block: 1 << 20, ..Limits::default() });
-    lane.offer(entry.offered.clone(), limits);
+    let (mut lane, limits) = (Pending::default(), Limits { block: 1 << 20, ..Limits::default() });
+    lane.offer(entry.offered.clone(), entry.now, limits);
     let mut queued = |entry: &mut Entry| {
         entry.drain();
         lane.withdraw(std::mem::take(&mut entry.withdrawn));
-        lane.excess(0) / borsh::object_length(&abandoned).unwrap()
+        lane.excess(0, limits) / borsh::object_length(&abandoned).unwrap()
     };
     assert_eq!(queued(&mut entry), 2);
     entry.commit(&[&elsewhere]);

@@ -3,37 +3,20 @@
 use std::time::Duration;
 
 use super::block_share::BlockShare;
-use super::measured::{Block, Measured};
 use super::shares::{Client, Places, Shares};
-use crate::credit::Load;
+use crate::credit::{Grant, Load};
 
 #[derive(Debug, Default)]
 pub struct Window {
     pub block_share: BlockShare,
     shares: Shares,
-    pub limit: Limit,
+    pub grant: Grant,
     pub is_backlogged: bool,
-}
-
-#[derive(Debug)]
-pub enum Limit {
-    Credit(Load),
-    Measured(Box<Measured>),
-}
-
-impl Default for Limit {
-    fn default() -> Self {
-        Self::Measured(Box::default())
-    }
 }
 
 impl Window {
     fn limit(&self) -> Places {
-        let limit = match &self.limit {
-            Limit::Credit(credit) => Places::UNLIMITED.with(*credit),
-            Limit::Measured(measured) => measured.limit(self.is_backlogged),
-        };
-        limit.zip(self.block_share.most, usize::min)
+        Places::UNLIMITED.with(self.grant.credit).zip(self.block_share.most, usize::min)
     }
 
     /// About how many payments it holds, if they are like those that it holds now, or else of the cheapest
@@ -43,10 +26,7 @@ impl Window {
         let cheapest = Places { transfers: 1, ..Places::default() }
             .with(Load { bytes: 192, work: Duration::from_micros(7) });
         let like = if held.transfers > 0 { held } else { cheapest };
-        let by_credit = match self.limit {
-            Limit::Credit(_) => (like.transfers as f64 / like.part_of(limit)).ceil() as usize,
-            Limit::Measured(_) => usize::MAX,
-        };
+        let by_credit = (like.transfers as f64 / like.part_of(limit)).ceil() as usize;
         by_credit.min(limit.transfers).min(limit.lasting)
     }
 
@@ -60,11 +40,7 @@ impl Window {
 
     /// Whether `client` can be turned away before its request is decoded.
     pub fn refuses(&mut self, client: Client) -> bool {
-        let is_refused = self.shares.refuses(client, self.limit());
-        if let (Limit::Measured(measured), true) = (&mut self.limit, is_refused) {
-            measured.note_refusal();
-        }
-        is_refused
+        self.shares.refuses(client, self.limit())
     }
 
     /// Gives `client` these places, if it may have them.
@@ -73,11 +49,6 @@ impl Window {
         if is_taken {
             self.shares.take(client, places);
         }
-        match &mut self.limit {
-            Limit::Measured(measured) if is_taken => measured.taken += places.transfers,
-            Limit::Measured(measured) => measured.note_refusal(),
-            Limit::Credit(_) => {}
-        }
         is_taken
     }
 
@@ -85,12 +56,7 @@ impl Window {
         self.shares.release(client, places);
     }
 
-    /// Notes a new block of a committee with so many `lanes`.
-    pub fn note_block(&mut self, block: Block, block_time: Duration, lanes: usize) {
-        if let Limit::Measured(measured) = &mut self.limit {
-            let outstanding = self.shares.total.transfers;
-            measured.note_block(block, (block_time, lanes), outstanding, self.is_backlogged);
-        }
+    pub fn note_block(&mut self) {
         self.shares.advance(self.limit());
     }
 }

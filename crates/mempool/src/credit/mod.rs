@@ -32,6 +32,12 @@ pub struct Grant {
     pub is_working_off: bool,
 }
 
+impl Default for Grant {
+    fn default() -> Self {
+        Self { credit: LEAST, is_working_off: false }
+    }
+}
+
 /// What a new block shows.
 #[derive(Debug, Clone, Copy)]
 pub struct Taken {
@@ -86,7 +92,7 @@ impl Default for Credit {
             blocks: VecDeque::new(),
             unloaded: Default::default(),
             pressure: Pressure::Calm,
-            grant: Grant { credit: LEAST, is_working_off: false },
+            grant: Grant::default(),
             in_a_halt: (Duration::MAX, LEAST),
             usual_block: Load::default(),
             uplink: Uplink::default(),

@@ -84,8 +84,8 @@ pub struct Status {
     /// Whether batches have lately waited here for two block times, in a third of the weight's lanes.
     /// Blocks are then full or late, or this node is slow.
     pub backlogged: bool,
-    /// How much admission may hold. With none, it measures that itself.
-    pub credit: Option<Grant>,
+    /// How much admission may hold.
+    pub credit: Grant,
     /// Whether blocks commit, but take no payments until their time has caught up with the clocks.
     pub time_is_behind: bool,
     pub record_lost: bool,

@@ -317,7 +317,7 @@ impl Replica {
             repair: Repair::default(),
             repeats: Repeats::default(),
             ticks: Ticks::default(),
-            flow: Flow::new(Tuning::default()),
+            flow: Flow::default(),
             early: Early::default(),
             ahead: Ahead::default(),
             returning: Returning::default(),
@@ -336,7 +336,6 @@ impl Replica {
     pub fn tuned(mut self, tuning: Tuning) -> Self {
         self.cx.tuning = tuning;
         self.cx.recording = Recording::new(tuning);
-        self.flow = Flow::new(tuning);
         self.cx.batch_store.ticks = tuning.ticks.unwrap_or_default().min(8) as usize;
         self
     }
@@ -366,7 +365,7 @@ impl Replica {
             Input::Written(written) => self.cx.recording.on_written(written),
             Input::Done(done) => self.on_done(done),
             Input::Offer { bundle, again } => self.flow.offer(bundle, again, &self.cx),
-            Input::Withdraw(names) => self.flow.design.withdraw(names),
+            Input::Withdraw(names) => self.flow.withdraw(names),
             Input::Keys(keyring) => self.step(CoreInput::Keys(Arc::new(keyring))),
             Input::StrangeKeys(keys) => self.step(CoreInput::StrangeKeys(keys)),
             Input::ArchiveUnread => self.awaits_archive_until = now + ARCHIVE_PATIENCE,
@@ -470,7 +469,7 @@ impl Replica {
             follows,
             stranded: follows && !self.cx.peers.validators().any(|(_, link)| link.voting),
             backlogged: self.cx.is_backlogged(),
-            credit: self.flow.design.grant(self.cx.fx.now),
+            credit: self.flow.grant(self.cx.fx.now),
             time_is_behind: !stalled
                 && self.rounds.as_ref().is_some_and(|it| it.calendar(&self.cx).holds_payments()),
             record_lost: self.cx.core.is_record_lost(),

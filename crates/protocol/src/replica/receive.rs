@@ -95,7 +95,7 @@ impl Replica {
             (Consensus::Lacking(named), _) => {
                 self.ticks.vouching.on_lacking(id, named, &mut self.cx)
             }
-            (Consensus::Declined(first), _) => self.flow.design.on_declined(id, first),
+            (Consensus::Declined(first), _) => self.flow.on_declined(id, first),
             (Consensus::AskMark(number), _) => {
                 self.cx.subscribers.send_batches_for(id, &mut self.cx.fx);
                 self.cx.fx.send(to(id), Consensus::MarkSent(number));

@@ -74,13 +74,7 @@ impl Ticks {
     fn send_controls(&mut self, lane: ValidatorId, flow: &mut Flow, cx: &mut Context) {
         if !flow.controls.is_empty() && cx.batch_store.has_room(lane, cx.limits) {
             let bundle = Bundle { controls: flow.controls.take(), transfers: Vec::new() };
-            self.send(
-                Arc::new(Batch::new(lane, self.cut, bundle)),
-                self.cut.next(),
-                true,
-                flow,
-                cx,
-            );
+            self.send(Arc::new(Batch::new(lane, self.cut, bundle)), self.cut.next(), flow, cx);
         }
     }
 
@@ -91,8 +85,8 @@ impl Ticks {
     pub fn act(&mut self, rounds: &Rounds, flow: &mut Flow, cx: &mut Context) {
         let Some(lane) = cx.lane() else {
             self.next = Duration::ZERO;
-            flow.design.observe_links(&rounds.vote_set.committee, self.cut, cx);
-            return flow.design.pass(self.coming(), &mut flow.controls, cx);
+            flow.observe_links(&rounds.vote_set.committee, self.cut, cx);
+            return flow.pass(self.coming(), cx);
         };
         let open = rounds.vote_set.height;
         // A lane whose pace stays behind the chain's would otherwise never reach a cut.
@@ -102,7 +96,7 @@ impl Ticks {
             self.has_leftovers = cx.batch_store.waiting_in(lane).next().is_some();
         }
         self.plan_next(open, cx);
-        flow.design.pass(self.coming(), &mut flow.controls, cx);
+        flow.pass(self.coming(), cx);
         while cx.fx.reached(self.next) {
             self.last = cx.fx.now;
             self.tick(lane, rounds, flow, cx);
@@ -181,7 +175,7 @@ impl Ticks {
         if let Some(height) = block.filter(|height| *height >= open) {
             tell_holding(height, rounds, cx);
         }
-        flow.design.observe_links(&rounds.vote_set.committee, self.cut, cx);
+        flow.observe_links(&rounds.vote_set.committee, self.cut, cx);
         self.send_transfers(lane, is_cut, flow, cx);
     }
 
@@ -193,21 +187,14 @@ impl Ticks {
         flow: &mut Flow,
         cx: &mut Context,
     ) {
-        let (batch, is_urgent) = flow.design.fill(lane, self.coming(), cx);
+        let batch = flow.fill(lane, self.coming(), cx);
         if is_cut || !batch.transfers.is_empty() {
-            self.send(batch, self.cut + u64::from(!is_cut), is_urgent, flow, cx);
+            self.send(batch, self.cut + u64::from(!is_cut), flow, cx);
         }
     }
 
     /// `due` is the first height whose block could hold it.
-    fn send(
-        &mut self,
-        batch: Arc<Batch>,
-        due: Height,
-        is_urgent: bool,
-        flow: &mut Flow,
-        cx: &mut Context,
-    ) {
+    fn send(&mut self, batch: Arc<Batch>, due: Height, flow: &mut Flow, cx: &mut Context) {
         cx.take_batch(batch.lane(), batch.clone());
         let is_spared = |peer| !batch.transfers.is_empty() && cx.is_swamped(peer);
         let hears = |id: &_| cx.subscribers.is_direct(*id, Phase::cut(self.cut)) && !is_spared(*id);
@@ -215,11 +202,11 @@ impl Ticks {
         // Control messages are short, and worth one more copy in case that a leader has dropped them.
         let hearers = hearers.filter(|_| batch.controls.is_empty());
         let written = hearers.map(|id| (id, cx.fx.now)).collect();
-        self.vouching.note_sent(&batch, Sent { due, is_urgent, written, asked: <_>::default() });
+        self.vouching.note_sent(&batch, Sent { due, written, asked: <_>::default() });
         for to in cx.hearers_but(Phase::cut(self.cut), is_spared) {
             cx.fx.send(to, Consensus::Batch(batch.clone()));
         }
-        flow.design.note_sent(&batch, cx);
+        flow.note_sent(&batch, cx);
     }
 }
 

@@ -19,9 +19,6 @@ pub struct Tuning {
     pub ticks: Option<u32>,
     /// The bytes of its clients' transfers that a lane sends itself in one tick.
     pub keeps: Option<usize>,
-    /// With `false`, a node has the two windows and the resends of release 0.4 in place of its credit. They
-    /// starve a busy entry node once blocks are slow, and serve only to compare (journal/credit.md).
-    pub credit: Option<bool>,
     /// The longest round trip to a near peer.
     pub reach: Option<Duration>,
     /// The fewest bytes of batches that are put on disk before a draft names them.
@@ -44,10 +41,6 @@ pub struct Tuning {
 }
 
 impl Tuning {
-    pub(super) fn has_credit(self) -> bool {
-        self.credit.unwrap_or(true)
-    }
-
     pub fn has_vote_links(self) -> bool {
         self.vote_links.unwrap_or(true)
     }

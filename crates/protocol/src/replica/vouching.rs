@@ -31,8 +31,6 @@ pub struct Vouching {
 pub struct Sent {
     /// The first height whose block could hold it.
     pub due: Height,
-    /// Whether the leaders get it directly even before that, as they do control messages.
-    pub is_urgent: bool,
     /// When it was written to each peer.
     pub written: BTreeMap<ValidatorId, Duration>,
     /// The peers that have asked for it.
@@ -69,13 +67,14 @@ impl Vouching {
                 continue;
             }
             name_batches(lane, cut, leader, cx);
-            let asks = cx.tuning.has_credit() && cx.reads_new_messages(leader);
+            let asks = cx.reads_new_messages(leader);
             let is_direct = cx.subscribers.is_direct(leader, Phase::cut(cut));
             let (mut named, mut whole) = (Vec::new(), Vec::new());
             for batch in cx.batch_store.waiting_in(lane) {
                 let Some(sent) = self.sent.get(&batch.hash()) else { continue };
                 let is_last = cx.batch_store.is_on_last_try(batch);
-                if (sent.is_urgent && !is_direct) || (is_last && (sent.is_urgent || !asks)) {
+                let is_urgent = !batch.controls.is_empty();
+                if (is_urgent && !is_direct) || (is_last && (is_urgent || !asks)) {
                     whole.push(short(batch.hash()));
                 } else if asks && (is_last || (sent.due < open && sent.may_write(leader, cx))) {
                     named.push(short(batch.hash()));

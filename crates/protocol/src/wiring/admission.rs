@@ -135,7 +135,7 @@ pub fn route(admission: &mut Admission, mut post: impl FnMut(Dispatch)) -> Looku
 /// Tells admission of the replica's status. Call it whenever that changes.
 pub fn set_status(admission: &mut Admission, status: &Status) {
     admission.set_condition(status.backlogged, unfitness(status));
-    status.credit.into_iter().for_each(|grant| admission.set_credit(grant));
+    admission.set_credit(status.credit);
 }
 
 /// A node that is behind could give an old balance, or miss a repeat.
@@ -181,7 +181,7 @@ mod tests {
             cut_off: false,
             attendance: Default::default(),
             backlogged: false,
-            credit: None,
+            credit: Default::default(),
             time_is_behind: false,
             record_lost: false,
             seat_id: None,

@@ -1,48 +1,46 @@
-//! Decides what of its clients' transfers this node sends, passes or refuses (journal/credit.md).
+//! Sends and passes what admission has taken on this node's [`Credit`] (journal/credit.md).
 //!
 //! [`Ticks`](super::ticks::Ticks) says when a batch leaves, and this says what is in it.
 
-mod by_credit;
-mod by_windows;
+mod closed;
 mod guest;
+mod passing;
 mod queues;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{AccountId, Committee, Height, Transfer, ValidatorId};
+use keyturn_chain::{Committee, Height, Transfer, ValidatorId};
 use keyturn_ledger::{Batch, Bundle};
-use keyturn_mempool::credit::{Delivered, Fate, Grant};
-use keyturn_mempool::{Controls, Intake, OfferName, size};
+use keyturn_mempool::credit::{Credit, Grant, Load, Place, Taken};
+use keyturn_mempool::{
+    Carrier, Carriers, Controls, Intake, OfferName, Pending, REOFFER_BLOCKS, size,
+};
 
-use self::by_credit::ByCredit;
-use self::by_windows::ByWindows;
+pub use self::closed::Closed;
+use self::guest::GuestPace;
 pub use self::queues::Queues;
 use super::Context;
-use super::tuning::{FALLING_BEHIND, Tuning, overdue_after, sync_delay};
+use super::tuning::{overdue_after, quick_batch, stall_after};
 use crate::effects::to;
-use crate::{Block, Consensus, Peer, Task};
+use crate::{Consensus, Peer, Task};
 
+#[derive(Debug, Default)]
 pub struct Flow {
     /// They need no credit.
     pub controls: Controls,
     intake: Intake,
-    pub design: Box<dyn Design>,
-}
-
-/// The end of a height.
-#[derive(Clone, Copy)]
-pub struct Closed<'a> {
-    pub open: Height,
-    pub committee: &'a Committee,
-    /// The block below the open height, unless sync has brought it.
-    pub committed: Option<&'a Block>,
-    pub expired: &'a [Arc<Batch>],
-    pub rekeyed: &'a BTreeSet<AccountId>,
-    pub took: Duration,
-    /// How many blocks the chain is past the one that this node was waiting for.
-    pub behind: u64,
+    credit: Credit,
+    pending: Pending,
+    carriers: Carriers,
+    guest: GuestPace,
+    /// The bytes that peers have passed, and that are still being verified.
+    reserved: usize,
+    /// After one of its batches has expired: how many blocks must yet take others, to show that the lane
+    /// gets through. One is not enough, since it may have led that itself.
+    doubts: u64,
+    /// Whether the last block took so long that a quorum may have waited for a thin link.
+    was_held_up: bool,
 }
 
 /// Where a lane is in its ticks.
@@ -56,42 +54,20 @@ pub struct Tick {
     pub cuts_at: Option<Duration>,
 }
 
-/// What [`Tuning::credit`] chooses between.
-pub trait Design: Send {
-    /// Takes what this node's clients send, or what has had no outcome for some blocks.
-    fn offer(&mut self, transfers: Vec<Transfer>, again: bool, cx: &Context);
-    fn withdraw(&mut self, names: Vec<OfferName>);
-    /// Sets room aside for so many bytes of a peer's transfers, if the next ticks have it.
-    fn reserve(&mut self, bytes: usize, cx: &Context) -> bool;
-    /// Takes what a peer has passed, once that is verified.
-    fn carry(&mut self, transfers: Vec<Transfer>, cx: &Context);
-    fn on_declined(&mut self, peer: ValidatorId, first: OfferName);
-    fn advance(&mut self, closed: &Closed<'_>, cx: &Context);
-    fn observe_links(&mut self, committee: &Committee, cut: Height, cx: &Context);
-    /// Passes what the lane's next tick would not send. A node with no lane passes all, and `controls` too.
-    fn pass(&mut self, next: Tick, controls: &mut Controls, cx: &mut Context);
-    /// The next batch of transfers, which may be empty, and whether the coming leaders need it directly.
-    fn fill(&mut self, lane: ValidatorId, tick: Tick, cx: &Context) -> (Arc<Batch>, bool);
-    /// Call it for each batch that the lane sends.
-    fn note_sent(&mut self, batch: &Batch, cx: &mut Context);
-    /// What admission goes by, unless that measures a window of its own.
-    fn grant(&self, now: Duration) -> Option<Grant>;
-}
-
 impl Flow {
-    pub fn new(tuning: Tuning) -> Self {
-        let design: Box<dyn Design> = match tuning.has_credit() {
-            true => Box::<ByCredit>::default(),
-            false => Box::<ByWindows>::default(),
-        };
-        Self { controls: Controls::default(), intake: Intake::default(), design }
+    /// Takes what this node's clients send, or `again` what has had no outcome for some blocks.
+    pub fn offer(&mut self, Bundle { controls, transfers }: Bundle, again: bool, cx: &Context) {
+        self.controls.add(controls, cx.limits);
+        if again && !transfers.is_empty() {
+            let losers = self.pending.remind(transfers, cx.fx.now, cx.limits);
+            losers.into_iter().for_each(|peer| self.carriers.shun(peer));
+        } else {
+            self.pending.offer(transfers, cx.fx.now, cx.limits);
+        }
     }
 
-    pub fn offer(&mut self, bundle: Bundle, again: bool, cx: &Context) {
-        self.controls.add(bundle.controls, cx.limits);
-        if !bundle.transfers.is_empty() {
-            self.design.offer(bundle.transfers, again, cx);
-        }
+    pub fn withdraw(&mut self, names: Vec<OfferName>) {
+        self.pending.withdraw(names);
     }
 
     /// Has what a peer passes verified, if this lane has room for it. If not, a peer that can be told so
@@ -101,7 +77,7 @@ impl Flow {
             return;
         }
         let is_admitted = self.intake.admits(from, &bundle, cx.limits);
-        let has_room = is_admitted && self.design.reserve(size(&bundle.transfers), cx);
+        let has_room = is_admitted && self.reserve(size(&bundle.transfers), cx);
         match (from, bundle.transfers.first()) {
             (Peer::Validator(id), Some(first))
                 if !has_room && bundle.controls.is_empty() && cx.reads_new_messages(id) =>
@@ -113,54 +89,99 @@ impl Flow {
         }
     }
 
-    pub fn carry(&mut self, bundle: Bundle, cx: &Context) {
-        self.controls.add(bundle.controls, cx.limits);
-        self.design.carry(bundle.transfers, cx);
+    /// Sets room aside for so many bytes of a peer's transfers, if the next ticks have it.
+    /// Their entry node's credit has paid for them, so only this lane's own limits count.
+    fn reserve(&mut self, bytes: usize, cx: &Context) -> bool {
+        let room = cx.limits.transfers().min(self.credit.uplink.window() / cx.columns.length());
+        let has_room = self.reserved + self.pending.carried_bytes() < room
+            && !self.credit.uplink.is_strained();
+        self.reserved += if has_room { bytes } else { 0 };
+        has_room
+    }
+
+    /// Takes what a peer has passed, once that is verified.
+    pub fn carry(&mut self, Bundle { controls, transfers }: Bundle, cx: &Context) {
+        self.controls.add(controls, cx.limits);
+        self.reserved = self.reserved.saturating_sub(size(&transfers));
+        self.pending.carry(transfers, cx.limits);
+    }
+
+    pub fn on_declined(&mut self, peer: ValidatorId, first: OfferName) {
+        if self.pending.on_declined(peer, first) {
+            self.carriers.note_full(peer);
+        }
     }
 
     pub fn advance(&mut self, closed: &Closed<'_>, cx: &Context) {
+        let (Closed { open, committee, committed, .. }, store) = (*closed, &cx.batch_store);
+        let carrier = |(id, is_far)| Carrier { id, is_far, load: store.carried(id) };
+        self.carriers.advance(open, closed.carriers(cx).into_iter().map(carrier).collect());
         self.intake.advance();
-        self.design.advance(closed, cx);
-    }
-}
-
-impl Closed<'_> {
-    fn has_lost_own_batch(&self, cx: &Context) -> bool {
-        self.expired.iter().any(|batch| Some(batch.lane()) == cx.lane())
-    }
-
-    /// What has become of the bytes that this node had `under_way`.
-    fn delivered(&self, under_way: usize, cx: &Context) -> Delivered {
-        let Some(lane) = cx.lane() else {
-            // Its requests for blocks leave behind its passes, so the blocks are as late as those.
-            let (block, way) = (cx.pacemaker.block, sync_delay(cx.peers.one_way()));
-            let behind = self.behind.saturating_sub(way.div_duration_f64(block).round() as u64);
-            let is_slow = self.took > overdue_after(block).mul_f64(FALLING_BEHIND) + way;
-            let slowest = match behind + u64::from(is_slow) {
-                0 => Fate::Timely,
-                1 => Fate::Late,
-                _ => Fate::Lost,
-            };
-            return Delivered { arrived: under_way, under_way: 0, slowest };
+        self.pending.void(closed.rekeyed);
+        let (held, oldest) = self.pending.held();
+        let has_voted = |id| cx.peers.validator(id).is_some_and(|link| link.voted.next() >= open);
+        let settled = self.pending.advance(open, committed, store, has_voted);
+        settled.losers.iter().for_each(|peer| self.carriers.shun(*peer));
+        let delivered = closed.delivered(self.credit.uplink.under_way(), cx);
+        self.doubts = match closed.has_lost_own_batch(cx) {
+            true => REOFFER_BLOCKS,
+            false => self.doubts.saturating_sub((delivered.arrived > 0).into()),
         };
-        let (store, copies) = (&cx.batch_store, cx.columns.length());
-        let slowest = if self.has_lost_own_batch(cx) {
-            Fate::Lost
-        } else if store.waiting_in(lane).any(|batch| store.is_on_last_try(batch)) {
-            Fate::Late
-        } else {
-            Fate::Timely
+        self.reserved = 0;
+        self.was_held_up = closed.took > stall_after(cx.pacemaker.block);
+        // A block that sync has brought says nothing of the others, who are taken to go on as before.
+        let all = match committed {
+            Some(_) => Load { bytes: store.last_block_bytes, work: store.last_block_cost },
+            None => self.credit.usual_block(),
         };
-        let waiting: usize = store.waiting_in(lane).map(|batch| batch.bytes() as usize).sum();
-        Delivered { arrived: copies * store.carried(lane), under_way: copies * waiting, slowest }
+        let longest_wait = oldest.map_or(Duration::ZERO, |since| cx.fx.now.saturating_sub(since));
+        let taken = Taken { at: cx.fx.now, own: settled.taken, all, held, longest_wait, delivered };
+        let place = Place {
+            block_time: cx.pacemaker.block,
+            lanes: committee.members.len(),
+            share: committee.weight_of(cx.lane()).0 as f64 / committee.total_weight().0 as f64,
+            copies: cx.lane().map_or(1, |_| cx.columns.length()),
+        };
+        self.credit.note_block(taken, place);
     }
 
-    /// The peers that may be passed transfers, and whether each is far.
-    fn carriers(&self, cx: &Context) -> Vec<(ValidatorId, bool)> {
-        let reach = cx.tuning.reach(cx.peers.one_way());
-        let is_fit = |id| cx.lane().is_none() || cx.health.is_sound(id);
-        let fit = cx.peers.live(self.open).filter(|(id, _)| is_fit(*id));
-        fit.map(|(id, round_trip)| (id, round_trip > reach)).collect()
+    /// Each tick leaves a queue for a moment, so only one that lasts counts.
+    pub fn observe_links(&mut self, committee: &Committee, cut: Height, cx: &Context) {
+        let lately = cx.fx.now.saturating_sub(overdue_after(cx.pacemaker.block) / 2);
+        let (is_backed_up, is_overdue) = queues::observe(lately, committee, cut, cx);
+        self.credit.uplink.observe(is_backed_up, is_overdue);
+    }
+
+    /// The next batch of transfers, which may be empty.
+    pub fn fill(&mut self, lane: ValidatorId, tick: Tick, cx: &Context) -> Arc<Batch> {
+        let most = if cx.batch_store.has_room(lane, cx.limits) { cx.limits.transfers() } else { 0 };
+        let room = most.min(self.credit.uplink.room_of_tick(tick.part) / cx.columns.length());
+        let (own, carried) = self.pending.take_for_batch(room);
+        let transfers = [own.transfers(), carried.transfers()].into_iter().flatten().collect();
+        let batch =
+            Arc::new(Batch::new(lane, tick.cut, Bundle { controls: Vec::new(), transfers }));
+        self.pending.note_sent(batch.clone(), own);
+        batch
+    }
+
+    /// The batches of a far, slow or badly linked validator miss block after block, so a peer's lane then
+    /// carries them too (journal/bugs/lane-that-blocks-miss.md). If the cause may be an overload, that is
+    /// only the first transfer of each.
+    pub fn note_sent(&mut self, batch: &Batch, cx: &mut Context) {
+        self.credit.uplink.note_sent(batch.bytes() as usize * cx.columns.length());
+        if self.doubts > 0
+            && !(batch.transfers.is_empty() && batch.controls.is_empty())
+            && let Some(peer) = self.carriers.in_turn(|id| !cx.is_swamped(id))
+        {
+            let is_tight = cx.is_backlogged() || self.credit.uplink.is_strained();
+            let most = if is_tight { 0 } else { quick_batch(cx.columns) };
+            let bundle = start_of(batch, most.saturating_sub(cx.queues.bytes(peer)));
+            cx.fx.send(to(peer), Consensus::Forward(bundle));
+        }
+    }
+
+    pub fn grant(&self, now: Duration) -> Grant {
+        self.credit.grant(now)
     }
 }
 
