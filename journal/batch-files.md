@@ -23,7 +23,7 @@ The replica hands batches to a thread of their own, and learns when they are syn
 A leader now also waits for its batches before it proposes, which 0.4.1 did only before its prepare vote. The write starts at the draft and runs beside the execution.
 A leader that has an earlier prepared block but lacks its batches pulls them first.
 
-`KEYTURN_TUNING="batch_file = false"` gives the old design, for comparison.
+Commit ffb91da8 is the last with the old design, behind `KEYTURN_TUNING="batch_file = false"`.
 
 ## Options that were not taken
 

@@ -19,7 +19,7 @@ The executor applies a committed block, hands the sync to a thread of its own, a
 
 So at most the tip is not durable, and a crash leaves what it could leave in 0.4.1: a record with the block, its batches and the node's votes, and nothing at a later height. A start needs no new step.
 
-`KEYTURN_TUNING="early_opening = false"` gives the old order, for comparison.
+Commit ffb91da8 is the last with the old order, behind `KEYTURN_TUNING="early_opening = false"`.
 
 ## What it gains by itself
 

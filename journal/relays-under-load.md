@@ -2,7 +2,7 @@
 
 **Problem.** With 29% of the weight down, a quorum needs 95% of the rest, so the slowest machines set the pace. They relay as much as any other. And on 150 machines, a validator that returned pulled 65 to 138 batches a second, where the others pulled almost none.
 
-All figures here are predictions of `keyturn-lab predict`. Each design has a switch in `KEYTURN_TUNING`, so that machines can decide.
+All figures here are predictions of `keyturn-lab predict`. Commit ffb91da8 is the last with a switch for each design in `KEYTURN_TUNING`.
 
 ## A validator that returns
 
@@ -33,6 +33,6 @@ The load is more than the network carries: `power-cut --validators 64 --cores 4 
 | `ticks = 8` | 2.8; 4.1; 4.6 | 5.9; 7.9; 7.2 | 719; 473; 497 |
 | `ticks = 4, columns = 1` | 6.7; 6.0; 6.0 | 8.8; 8.1; 7.9 | 362; 421; 301 |
 
-- **`late_relays` is off.** It won two seeds of three here. With 150 validators, before the credit and in one seed of 8 s, it lost: a p99 of 6.9 s against 4.8. Seeds differ by more than the designs do.
-- Eight ticks show nothing either way. A lane may then have 32 batches waiting in place of 16, so every validator needs the same setting, and none may run release 0.4.1.
+- **`late_relays` was removed.** It won two seeds of three here. With 150 validators, before the credit and in one seed of 8 s, it lost: a p99 of 6.9 s against 4.8. Seeds differ by more than the designs do.
+- Eight ticks showed nothing either way, and were removed once [four had lost on machines](where-the-time-goes.md#what-we-conclude). A lane needed 32 waiting batches in place of 16, which release 0.4.1 does not take.
 - With no relays, blocks are decided sooner and are smaller, and payments wait longest.

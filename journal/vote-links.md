@@ -3,7 +3,7 @@
 **Problem.** A round of commit votes does no work on payments. On 150 machines it took 62 ms in the main job, and 105 to 165 ms under load, where the distance needs 40.
 Votes shared a socket with batches, and so waited behind whatever the kernel had taken, behind each lost packet of a batch, and for its congestion window. They also shared a thread, which decoded and hashed every copy of every batch.
 
-**Decision.** A link between two validators has a second connection, which the replica's thread reads and writes itself. A data thread has the rest of the mesh. `vote_links = false` in `KEYTURN_TUNING` gives the design of release 0.4.1.
+**Decision.** A link between two validators has a second connection, which the replica's thread reads and writes itself. A data thread has the rest of the mesh. Commit ffb91da8 is the last with the design of release 0.4.1, behind `KEYTURN_TUNING="vote_links = false"`.
 
 ## How the second connection is proved
 
@@ -13,7 +13,7 @@ Votes shared a socket with batches, and so waited behind whatever the kernel had
 | A secret that the first connection hands over | Whoever answers at the address would learn it |
 | **A tag from the first TLS session's exporter, with the second one's as its context** | Only the two ends of the first session can derive it, it is worth nothing on any other connection, and it is as post-quantum as the key exchange |
 
-The end that was called invites the other, so no call is made in vain: not to release 0.4.1, to a node with the switch off, to one that takes the caller for a guest, or to one that is still loading.
+The end that was called invites the other, so no call is made in vain: not to release 0.4.1, to one that takes the caller for a guest, or to one that is still loading.
 A validator has one vote connection at most, so the least number of open files stays as it was, and guests' limits are untouched. If its keys stop counting, the whole link closes, and comes back as a guest's.
 
 A link is usable before it has its second connection. Waiting for both would have added two round trips to each start, and would have cut off a node behind a proxy that spreads calls.

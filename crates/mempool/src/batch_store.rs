@@ -20,7 +20,7 @@ pub fn short(hash: Hash) -> u64 {
 /// A batch that no block has named this many heights after its own is dropped, at the usual [`Tempo`].
 pub const BATCH_LIFE: u64 = 2;
 /// What waits of one lane from one link: the ticks of a batch's life, and control messages.
-const MAX_WAITING: usize = 16;
+pub const MAX_WAITING: usize = 16;
 
 /// A batch that no committed block names.
 #[derive(Debug)]
@@ -77,18 +77,11 @@ pub struct BatchStore {
     pub last_block_cost: Duration,
     pub ration: Ration,
     pub tempo: Tempo,
-    /// The batches that a lane sends a block, if a benchmark has set that.
-    pub ticks: usize,
 }
 
 impl BatchStore {
     pub fn life(&self) -> u64 {
         self.tempo.heights(BATCH_LIFE)
-    }
-
-    /// What may wait of one lane from one link.
-    pub fn most_waiting(&self) -> usize {
-        MAX_WAITING.max(4 * self.ticks)
     }
 
     pub fn get(&self, hash: &Hash) -> Option<&Arc<Batch>> {
@@ -116,7 +109,6 @@ impl BatchStore {
         if height.0.abs_diff(self.open.0) > self.life() || batch.bytes() as usize > limits.batch() {
             return false;
         }
-        let most = self.most_waiting();
         let lane = self.lanes.entry(batch.lane()).or_default();
         let is_later = height > lane.cut;
         lane.cut = lane.cut.max(height);
@@ -128,7 +120,7 @@ impl BatchStore {
             copy.filter(|_| is_direct).into_iter().for_each(|it| it.link = link);
             return false;
         }
-        if !lane.has_room(link, most, limits) {
+        if !lane.has_room(link, MAX_WAITING, limits) {
             return false;
         }
         lane.waiting.push(Waiting { batch: batch.clone(), link, since: now });
@@ -137,7 +129,7 @@ impl BatchStore {
     }
 
     pub fn vouch(&mut self, lane: ValidatorId, mut batches: Vec<u64>) {
-        batches.truncate(self.most_waiting());
+        batches.truncate(MAX_WAITING);
         self.lanes.entry(lane).or_default().vouched = batches;
     }
 
@@ -258,9 +250,7 @@ impl BatchStore {
     /// Whether peers would still take a tick's batches from this node's `lane`, even if they are a
     /// block behind.
     pub fn has_room(&self, lane: ValidatorId, limits: Limits) -> bool {
-        self.lanes
-            .get(&lane)
-            .is_none_or(|it| it.has_room(lane, self.most_waiting() * 3 / 4 + 1, limits))
+        self.lanes.get(&lane).is_none_or(|it| it.has_room(lane, MAX_WAITING * 3 / 4 + 1, limits))
     }
 
     /// Whether a leader may be leaving a batch out until it hears who holds it.

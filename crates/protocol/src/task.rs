@@ -50,8 +50,6 @@ pub enum Task {
         /// Peers' votes to store in place of the last such, for this node's next start.
         votes: Option<Vec<keyturn_chain::Vote>>,
     },
-    /// From now on, the tip of a [`Task::Commit`] may be announced before it [is stored](Tip::is_stored).
-    OpenEarly,
     /// The peer claims to have committed this height: fetch from it if that is past the tip.
     PeerAt(Peer, Height),
     /// A link is up, or has changed. Until this comes, a peer has the oldest dialect.

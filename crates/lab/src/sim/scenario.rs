@@ -30,8 +30,6 @@ impl Simulation {
         let mut rng = SimRng::new(seed).fork();
         let validators = rng.one_of([4, 4, 4, 5, 6, 7, 7, 10]);
         let heaviest = rng.one_of([1, 1, 3, 7]);
-        // Most runs have every switch as it is shipped, and the others turn one.
-        let turned = |switch, to| (seed.0 % 17 == switch).then_some(to);
         let setup = Setup {
             weights: (0..validators).map(|_| rng.number(1..=heaviest)).collect(),
             operators: rng.one_of([validators, validators, validators.div_ceil(2)]),
@@ -49,15 +47,10 @@ impl Simulation {
             sync_time: Duration::from_millis([0, 8, 60][seed.0 as usize % 3]),
             tuning: Tuning {
                 columns: Some(rng.one_of([1, 1, 2, 3, 3, 4])),
-                ticks: Some(rng.one_of([1, 2, 2, if seed.0.is_multiple_of(3) { 8 } else { 4 }])),
+                ticks: Some(rng.one_of([1, 2, 2, 4])),
                 keeps: rng.one_of([None, Some(1), Some(400)]),
                 reach: rng.one_of([None, Some(Duration::MAX), Some(Duration::MAX)]),
-                vote_links: turned(2, false),
-                late_relays: turned(3, true),
-                early_relays: turned(4, false),
                 recorded_ahead: (seed.0 % 4 == 3).then_some(1),
-                batch_file: turned(5, false),
-                early_opening: turned(6, false),
             },
             piles_up: rng.percent(25),
             trace,

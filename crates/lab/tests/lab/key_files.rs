@@ -78,6 +78,10 @@ impl Node {
             let given = std::mem::take(&mut inputs);
             let mut out = |output| match output {
                 Output::Verify(slice) => inputs.push(Input::Verified(slice.run())),
+                Output::Store(syncing) => {
+                    syncing.run(&mut drop);
+                    inputs.push(Input::Stored);
+                }
                 Output::Done(it) => done.push(it),
                 Output::Job(job) => jobs.push(job),
                 _ => {}

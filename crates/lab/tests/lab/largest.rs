@@ -47,6 +47,7 @@ fn perform(executor: &mut Executor, task: Task) -> Vec<Output> {
         let result =
             executor.handle(now, std::mem::take(&mut inputs), &mut |output| match output {
                 Output::Verify(slice) => inputs.push(Input::Verified(slice.run())),
+                Output::Store(syncing) => syncing.run(&mut drop),
                 other => outputs.push(other),
             });
         result.unwrap();

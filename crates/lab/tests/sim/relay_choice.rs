@@ -5,11 +5,11 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use keyturn_chain::{Ballot, Round, Statement};
-use keyturn_lab::sim::{Effect, Group, Kind, Rule, Simulation, Thread};
-use keyturn_protocol::{Consensus, Feed, Message, Tuning};
+use keyturn_chain::{Ballot, Round};
+use keyturn_lab::sim::{Effect, Group, Kind, Rule, Simulation};
+use keyturn_protocol::{Consensus, Feed, Message};
 
-use crate::relays::{COLUMNS, VALIDATORS, column, is_bundle, relaying, relaying_with};
+use crate::relays::{COLUMNS, VALIDATORS, column, is_bundle, relaying};
 use crate::{ALL, is_commit, relay_votes, relayed_votes, tap, vote_in};
 
 /// The peers to which `from` sends a `noted` message from now on, in order.
@@ -97,47 +97,21 @@ fn a_validator_whose_votes_come_late_is_no_relay() {
 }
 
 #[test]
-fn a_late_validator_is_no_relay_though_every_quorum_waits_for_it() {
-    for late_relays in [true, false] {
-        let mut network =
-            relaying_with(1, Tuning { late_relays: Some(late_relays), ..Tuning::default() });
-        let relay = leave_no_spare_vote(&mut network);
-        for _ in 0..8 {
-            let open = network.height().next();
-            let is_proposal = |it: Statement| matches!(it.ballot, Ballot::Propose { .. });
-            network
-                .wait_for(|it| (0..33).flat_map(|node| it.signed_by(node, open)).any(is_proposal));
-            network.hold(relay, Thread::Log);
-            network.run_for(Duration::from_millis(120));
-            network.let_threads_go();
-            network.run_until(open);
-        }
-        assert_eq!(
-            relays_among(&mut network, [relay].into_iter(), ALL).contains(relay),
-            !late_relays
-        );
-    }
-}
-
-#[test]
 fn a_validator_that_returns_gets_the_batches_that_it_has_missed_from_relays() {
-    let [early, late] = [true, false].map(|early_relays| {
-        let mut network =
-            relaying_with(1, Tuning { early_relays: Some(early_relays), ..Tuning::default() });
-        network.kill(0..8);
-        network.run_until(network.height() + 8);
-        let before = network.counts().pulled_batches;
-        for step in 0..160 {
-            (8..VALIDATORS).filter(|it| it % 4 == step % 4).for_each(|it| _ = network.pay_at(it));
-            if step % 12 == 0 && step / 12 < 8 {
-                network.start(step / 12);
-            }
-            network.run_for(Duration::from_millis(50));
+    let mut network = relaying(1);
+    network.kill(0..8);
+    network.run_until(network.height() + 8);
+    let before = network.counts().pulled_batches;
+    for step in 0..160 {
+        (8..VALIDATORS).filter(|it| it % 4 == step % 4).for_each(|it| _ = network.pay_at(it));
+        if step % 12 == 0 && step / 12 < 8 {
+            network.start(step / 12);
         }
-        network.wait_until_voting(0..8);
-        network.counts().pulled_batches - before
-    });
-    assert!(3 * early < 2 * late, "{early} batches were pulled, and {late} with no early relays");
+        network.run_for(Duration::from_millis(50));
+    }
+    network.wait_until_voting(0..8);
+    let pulled = network.counts().pulled_batches - before;
+    assert!(pulled < 300, "{pulled} batches were pulled, and 473 are with no early relays");
 }
 
 #[test]

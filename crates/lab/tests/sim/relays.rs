@@ -5,7 +5,7 @@ use std::time::Duration;
 use keyturn_chain::{Ballot, Height, Round};
 use keyturn_lab::sim::timed::{Moment, Name, Scenario, Thread};
 use keyturn_lab::sim::{Group, Kind, Rule, Setup, Simulation};
-use keyturn_protocol::{Attendance, Consensus, Feed, Item, Message, Tuning};
+use keyturn_protocol::{Attendance, Consensus, Feed, Item, Message};
 
 use crate::predictions::scenario;
 use crate::{ALL, is_commit, items_in, relay_votes, relayed_votes, running_with, tap, vote_in};
@@ -17,13 +17,9 @@ pub const FAULTY: std::ops::Range<usize> = 0..16;
 
 /// All are near each other, and have had time to choose their relays.
 pub fn relaying(seed: u64) -> Simulation {
-    relaying_with(seed, Tuning::default())
-}
-
-pub fn relaying_with(seed: u64, tuning: Tuning) -> Simulation {
     let latency = Duration::from_millis(4);
     let mut network =
-        running_with(seed, Setup { latency, tuning, outliers: false, ..Setup::new(VALIDATORS) });
+        running_with(seed, Setup { latency, outliers: false, ..Setup::new(VALIDATORS) });
     network.run_until(network.height() + 3);
     network
 }

@@ -154,22 +154,3 @@ fn payments_make_their_block_though_its_leaders_relays_have_just_died() {
     let late = pay_at_once(&mut network, &live);
     assert_eq!(late, 0);
 }
-
-#[test]
-fn a_lane_with_eight_ticks_sends_eight_batches_a_block_though_blocks_take_their_time() {
-    let tuning = keyturn_protocol::Tuning { ticks: Some(8), ..Default::default() };
-    let mut network = crate::running_with(1, Setup { tuning, outliers: false, ..Setup::new(4) });
-    let late = Effect::Lag(Duration::from_millis(350));
-    network.impose(Rule::new(crate::ALL, crate::ALL, late).of_kinds([Kind::Commit]));
-    let sent = tap(&mut network);
-    for _ in 0..500 {
-        network.pay_at(0);
-        network.run_for(Duration::from_millis(10));
-    }
-    let own = sent.take().into_iter().filter_map(|message| match message {
-        Message::Consensus(Consensus::Batch(it)) if it.lane().0 == 0 => Some(it.hash()),
-        _ => None,
-    });
-    let batches = BTreeSet::from_iter(own).len();
-    assert!(batches >= 75 && network.counts().pulled_batches == 0, "{batches} in ten block times");
-}

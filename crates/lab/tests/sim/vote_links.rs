@@ -15,12 +15,15 @@ fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
-/// Near validators in so many columns, which send only at the cut.
-fn network(validators: usize, columns: u32, vote_links: bool) -> Simulation {
-    let (columns, ticks, vote_links) = (Some(columns), Some(1), Some(vote_links));
-    let tuning = Tuning { columns, ticks, vote_links, ..Tuning::default() };
+/// Near validators in so many columns, which send only at the cut. Those of release 0.4 have no marks.
+fn network(validators: usize, columns: u32, has_marks: bool) -> Simulation {
+    let tuning = Tuning { columns: Some(columns), ticks: Some(1), ..Tuning::default() };
     let setup = Setup { tuning, latency: ms(4), outliers: false, ..Setup::new(validators) };
     let mut network = running_with(1, setup);
+    for node in (0..validators).filter(|_| !has_marks) {
+        network.restart_speaking(node, Dialect::Four);
+        network.wait_until_voting(node);
+    }
     network.run_until(network.height() + 8);
     network
 }
@@ -83,7 +86,8 @@ fn a_lost_batch_is_pulled_as_soon_with_marks_as_without() {
         let lane = (network.leader(Round(0)) + 1) % 7;
         network.impose(Rule::lose(lane, (lane + 1) % 7).of_kinds([Kind::Batch]));
         network.pay_at(lane);
-        network.wait_for(|it| it.counts().pulled_batches > 0)
+        let before = network.counts().pulled_batches;
+        network.wait_for(|it| it.counts().pulled_batches > before)
     });
     assert!(with_marks < without + ms(5), "{with_marks:?}, {without:?}");
 }

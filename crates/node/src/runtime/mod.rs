@@ -35,7 +35,7 @@ use keyturn_protocol::{Input, Replica, Settings};
 use keyturn_signer::Credential;
 use keyturn_storage::{ChainReader, ChainWriter, Guard, Proofs};
 use keyturn_store::{ChainStore, DiskProbe, Keeper};
-use links::{Links, SyncMail};
+use links::SyncMail;
 use net::Net;
 use post::Post;
 use record::SharedRecord;
@@ -89,7 +89,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     let lease = watch.lease(genesis.hash(), config.validator)?;
     let signer = Credential::signer_of(home.dir())?;
     let keeper = Keeper { network: genesis.hash(), validator: config.validator, signer };
-    let (mut record, mut recovered, batch_files) = SharedRecord::open(home, keeper, tuning)?;
+    let (mut record, mut recovered, batch_files) = SharedRecord::open(home, keeper)?;
     watch.note_record();
     let probe = DiskProbe::new(&home.data_dir()).context("cannot write to the disk")?;
     if let Some(lease) = lease {
@@ -140,7 +140,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     }
     mesh.begin_loading();
     let board = mesh.board();
-    let (links, data) = Links::new(mesh, tuning.has_vote_links())?;
+    let (links, data) = mesh.split()?;
     let inbox = Inbox::new(links.waker());
     let view = View {
         status: replica.status(),
@@ -218,12 +218,9 @@ fn start_and_run(home: &Home) -> Result<()> {
     };
     let head_start = workers::start(parts, (&post, queues), home, &config, &inbox)?;
     let sync = SyncMail { post: post.clone(), counters: counters.mesh.clone() };
-    if let Some((data, sync)) = data.zip(Some(sync.clone())) {
-        process::spawn("data", Priority::Normal, &inbox, move |_| links::run_data(data, &sync))?;
-    }
+    process::spawn("data", Priority::Normal, &inbox, move |_| links::run_data(data, &sync))?;
     Net {
         links,
-        sync,
         replica,
         inbox,
         post,

@@ -7,14 +7,13 @@ use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use keyturn_mesh::{Bound, Encoded, HeightNews, News, Order};
+use keyturn_mesh::{Bound, Encoded, HeightNews, News, Order, VoteLinks};
 use keyturn_protocol::wiring::{self, Mail};
 use keyturn_protocol::{Event, Input, Outgoing, Peer, Replica, Standing, To, executor};
 use tokio::sync::watch;
 
 use super::barrier::{Barrier, Word, are_believed};
 use super::inbox::{Command, Inbox};
-use super::links::{Links, SyncMail};
 use super::post::Post;
 use super::remote_keys::LeaseTerm;
 use super::timeline::Timeline;
@@ -26,8 +25,7 @@ const LINGER: Duration = Duration::from_millis(50);
 const MAX_FAREWELL: Duration = Duration::from_millis(500);
 
 pub struct Net {
-    pub links: Links,
-    pub sync: SyncMail,
+    pub links: VoteLinks,
     pub replica: Replica,
     pub inbox: Inbox,
     pub post: Post,
@@ -59,7 +57,7 @@ impl Net {
                 }
                 patience = patience.min(LINGER / 5);
             }
-            self.links.poll(patience, &self.sync, &mut news)?;
+            self.links.poll(patience, &mut news)?;
             let now = self.origin.elapsed();
             news.drain(..).for_each(|news| self.hear(now, news));
             self.inbox.take().into_iter().try_for_each(|command| self.obey(now, command))?;

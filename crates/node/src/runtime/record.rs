@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use keyturn_chain::{Height, SeatId};
-use keyturn_protocol::{Tuning, Warrant};
+use keyturn_protocol::Warrant;
 use keyturn_storage::{Log, Record, Recovered};
 use keyturn_store::{BatchFiles, Keeper, SigningRecord};
 use parking_lot::Mutex;
@@ -23,13 +23,9 @@ pub struct SharedRecord(Arc<Mutex<SigningRecord>>);
 
 impl SharedRecord {
     /// A follower writes no batches.
-    pub fn open(
-        home: &Home,
-        keeper: Keeper,
-        tuning: Tuning,
-    ) -> Result<(Self, Recovered, Option<BatchFiles>)> {
+    pub fn open(home: &Home, keeper: Keeper) -> Result<(Self, Recovered, Option<BatchFiles>)> {
         let data = home.data_dir();
-        let opened = if keeper.validator.is_some() && tuning.has_batch_files() {
+        let opened = if keeper.validator.is_some() {
             SigningRecord::open_with_batch_files(&data, keeper).map(|it| (it.0, it.1, Some(it.2)))
         } else {
             SigningRecord::open(&data, keeper).map(|it| (it.0, it.1, None))

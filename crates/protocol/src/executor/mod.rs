@@ -66,7 +66,6 @@ pub struct Executor {
     announced: Option<Height>,
     /// While that tip is on its way to the store.
     storing: Option<Syncing>,
-    may_open_early: bool,
     /// The first height of the last committee ahead of the tip that the replica was told of.
     announced_committee: Height,
     /// The last height whose certificate the replica was given.
@@ -97,7 +96,6 @@ impl Executor {
             reporter: Reporter::default(),
             announced: None,
             storing: None,
-            may_open_early: false,
             announced_committee: Height::GENESIS,
             announced_certificate: Height::GENESIS,
             evidence: Default::default(),
@@ -293,10 +291,9 @@ impl Executor {
                             && block.header.height <= self.chain.height() => {}
                     committed => committed?,
                 }
-                self.announce(&block.batches, self.may_open_early, out)?;
+                self.announce(&block.batches, true, out)?;
                 votes.map_or(Ok(()), |votes| self.chain.storage.keep_peer_votes(votes))?;
             }
-            Task::OpenEarly => self.may_open_early = true,
             Task::PeerAt(peer, height) => self.fetcher.peer_at(peer, height),
             Task::PeerLink { peer, dialect, round_trip } => {
                 self.fetcher.peer_link(peer, dialect, round_trip)

@@ -20,11 +20,10 @@ pub struct Marks {
     /// The last that was asked of each peer.
     asked: BTreeMap<ValidatorId, Mark>,
     count: u32,
-    /// `None` while votes share their connections with batches.
-    patience: Option<Patience>,
+    patience: Patience,
 }
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Default)]
 pub struct Patience {
     /// For a peer's word that it has sent a mark, beyond the way there and back.
     pub for_word: Duration,
@@ -54,7 +53,7 @@ pub struct Lack {
 }
 
 impl Marks {
-    pub fn advance(&mut self, patience: Option<Patience>) {
+    pub fn advance(&mut self, patience: Patience) {
         self.asked.clear();
         self.patience = patience;
     }
@@ -68,7 +67,7 @@ impl Marks {
         fx: &mut Effects,
     ) -> bool {
         let link = peers.validator(peer).filter(|link| link.dialect >= Dialect::Five);
-        let Some((link, patience)) = link.zip(self.patience) else { return false };
+        let (Some(link), patience) = (link, self.patience) else { return false };
         let for_word = link.round_trip + patience.for_word;
         if self.asked.get(&peer).is_none_or(|mark| mark.asked_at < lack.since) {
             if !fx.reached(lack.by.saturating_sub(for_word)) {

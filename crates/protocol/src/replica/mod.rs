@@ -299,7 +299,7 @@ impl Replica {
             drafts: Drafts::default(),
             queues: Queues::default(),
             pre_verifying: PreVerifying::default(),
-            recording: Recording::new(Tuning::default()),
+            recording: Recording::default(),
             limits: Limits::new(genesis.max_block_bytes, &genesis.committee()),
             tuning: Tuning::default(),
             columns: Columns::default(),
@@ -335,8 +335,6 @@ impl Replica {
 
     pub fn tuned(mut self, tuning: Tuning) -> Self {
         self.cx.tuning = tuning;
-        self.cx.recording = Recording::new(tuning);
-        self.cx.batch_store.ticks = tuning.ticks.unwrap_or_default().min(8) as usize;
         self
     }
 
@@ -585,7 +583,7 @@ impl Replica {
         cx.clocks.act(lane, &rounds.vote_set.committee, &mut cx.fx);
         self.ticks.act(rounds, &mut self.flow, cx);
         rounds.act(cx);
-        cx.write_batches(rounds.blocks.has_begun());
+        cx.write_batches();
         cx.health.act(&cx.peers, &mut cx.fx);
         // The executor drops a commit that a superseded committee has forged. One that takes long may
         // wait for a part of the log of references, which the executor needs peers for.

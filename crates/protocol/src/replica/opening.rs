@@ -15,7 +15,7 @@ use super::time_lag::Step;
 use super::tuning::{BATCH_MARGIN, REMIND_BLOCKS, pull_retry, relay_wait};
 use super::{Context, Replica};
 use crate::broadcast::{Neighbour, Standpoint};
-use crate::{Peer, Record, Task, Tip, To};
+use crate::{Peer, Record, Tip, To};
 
 impl Replica {
     /// Opens the height after `tip`.
@@ -24,9 +24,6 @@ impl Replica {
         let blocks = open.since(self.open_height());
         if blocks == 0 {
             return;
-        }
-        if self.rounds.is_none() && self.cx.tuning.early_opening.unwrap_or(true) {
-            self.cx.fx.task(Task::OpenEarly);
         }
         let is_stored = tip.is_stored;
         if !is_stored {
@@ -41,7 +38,7 @@ impl Replica {
         let settings = committee.block_settings(self.first_settings);
         cx.batch_store.tempo = Tempo::of(settings.block_time());
         let expired = cx.batch_store.advance(open, committed.map(Arc::as_ref));
-        cx.advance_recording(open, committed.map(Arc::as_ref));
+        cx.recording.advance(open, committed.map(Arc::as_ref), &cx.batch_store);
         cx.watch_for_lost_time();
         let took = cx.fx.now.saturating_sub(std::mem::replace(&mut cx.peers.opened, cx.fx.now));
         let from_ms = closed.as_ref().map(|closed| closed.calendar(cx).earliest_ms);
@@ -79,10 +76,10 @@ impl Replica {
         let opened = CoreInput::Open(open, tip.schedule.clone(), tip.occupant);
         self.rounds.insert(Rounds::new(tip, cx)).step(opened, cx);
         self.previous = closed;
-        cx.marks.advance(cx.tuning.has_vote_links().then(|| Patience {
+        cx.marks.advance(Patience {
             for_word: cx.relay_silence() / 2,
             for_mark: pull_retry(cx.batch_store.last_block_cost).min(cx.pacemaker.block),
-        }));
+        });
         self.ticks.advance(open, &expired, &mut self.flow, cx);
         let standpoint = cx.standpoint(open);
         cx.sources.advance((open, cx.columns), standpoint, &mut cx.fx);

@@ -64,8 +64,8 @@ impl Replica {
         };
         let need = match stage {
             Stage::Behind => Need::NoBatches,
-            Stage::Rejoining(_) if cx.tuning.has_early_relays() => Need::MissedBatches,
-            Stage::Rejoining(_) | Stage::AtTheTip => Need::Usual,
+            Stage::Rejoining(_) => Need::MissedBatches,
+            Stage::AtTheTip => Need::Usual,
         };
         cx.sources.set_need(need, &mut cx.fx);
         cx.relies_on_sync = stage != Stage::AtTheTip && claimed >= open;

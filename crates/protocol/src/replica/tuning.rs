@@ -15,7 +15,7 @@ pub const ARCHIVE_PATIENCE: Duration = Duration::from_secs(10);
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
     pub columns: Option<u32>,
-    /// The batches that a lane sends a block, from 1 to 8. With more than 4, every validator needs the same.
+    /// The batches that a lane sends a block, from 1 to 4.
     pub ticks: Option<u32>,
     /// The bytes of its clients' transfers that a lane sends itself in one tick.
     pub keeps: Option<usize>,
@@ -23,40 +23,9 @@ pub struct Tuning {
     pub reach: Option<Duration>,
     /// The fewest bytes of batches that are put on disk before a draft names them.
     pub recorded_ahead: Option<usize>,
-    /// Whether votes have connections and a thread of their own (journal/vote-links.md).
-    pub vote_links: Option<bool>,
-    /// Whether batches are written by a thread and to files of their own, as by default. Otherwise they go
-    /// into the signing record, and votes queue behind them (journal/batch-files.md).
-    pub batch_file: Option<bool>,
-    /// Whether a height opens while the block before it is being synced, as by default. Otherwise it opens
-    /// afterwards (journal/early-opening.md).
-    pub early_opening: Option<bool>,
-    /// With `true`, a validator is late, and so is given no relaying and no passes, once it trails half of
-    /// the weight. Otherwise it has to trail a quorum, which nobody does while a wave is down. It is off,
-    /// since predictions show no clear gain. Turn it on if machines show that the last voters are slow
-    /// relays (journal/relays-under-load.md).
-    pub late_relays: Option<bool>,
-    /// Whether a validator that returns takes its batches from relays before it votes (the same entry).
-    pub early_relays: Option<bool>,
 }
 
 impl Tuning {
-    pub fn has_vote_links(self) -> bool {
-        self.vote_links.unwrap_or(true)
-    }
-
-    pub fn has_batch_files(self) -> bool {
-        self.batch_file.unwrap_or(true)
-    }
-
-    pub(super) fn has_late_relays(self) -> bool {
-        self.late_relays.unwrap_or(false)
-    }
-
-    pub(super) fn has_early_relays(self) -> bool {
-        self.early_relays.unwrap_or(true)
-    }
-
     /// A node exchanges a message an item with its own column, and about three a phase with a relay
     /// of each other one. Their sum is least with this many columns. The number is odd, since ids are
     /// often dealt to two or four regions in turn.
@@ -73,11 +42,7 @@ impl Tuning {
             1 => &[0.0],
             2 => &[0.45, 0.0],
             3 => &[0.5, 0.2, 0.0],
-            4 => &[0.6, 0.3, 0.1, 0.0],
-            5 => &[0.7, 0.45, 0.25, 0.1, 0.0],
-            6 => &[0.76, 0.55, 0.37, 0.22, 0.09, 0.0],
-            7 => &[0.8, 0.62, 0.46, 0.32, 0.19, 0.08, 0.0],
-            _ => &[0.84, 0.69, 0.55, 0.42, 0.3, 0.18, 0.08, 0.0],
+            _ => &[0.6, 0.3, 0.1, 0.0],
         }
     }
 

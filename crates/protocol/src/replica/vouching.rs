@@ -9,7 +9,7 @@ use std::time::Duration;
 use keyturn_chain::{Height, Round, ValidatorId};
 use keyturn_crypto::Hash;
 use keyturn_ledger::Batch;
-use keyturn_mempool::short;
+use keyturn_mempool::{MAX_WAITING, short};
 
 use super::Context;
 use super::rounds::Rounds;
@@ -107,7 +107,7 @@ impl Vouching {
 
     /// Sends `peer` those of this lane's batches that it lacks, once each.
     pub fn on_lacking(&mut self, peer: ValidatorId, mut named: Vec<u64>, cx: &mut Context) {
-        named.truncate(cx.batch_store.most_waiting());
+        named.truncate(MAX_WAITING);
         for (_, sent) in self.sent.iter_mut().filter(|(hash, _)| named.contains(&short(**hash))) {
             if sent.asked.insert(peer) {
                 sent.written.remove(&peer);
@@ -130,7 +130,7 @@ impl Vouching {
 
 /// Asks `lane` for those of the batches that it has `named` again which are not here.
 pub fn on_reminder(lane: ValidatorId, mut named: Vec<u64>, cx: &mut Context) {
-    named.truncate(cx.batch_store.most_waiting());
+    named.truncate(MAX_WAITING);
     named.retain(|it| cx.batch_store.get_short(*it).is_none());
     if !named.is_empty() {
         cx.fx.send(to(lane), Consensus::Lacking(named));

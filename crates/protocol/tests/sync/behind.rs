@@ -96,7 +96,7 @@ fn the_next_blocks_batches_are_verified_beside_a_commit_and_not_again_after_it()
             order.push("slice");
             running.push(slice);
         }
-        Output::Committed(_) => order.push("commit"),
+        Output::Store(_) => order.push("commit"),
         _ => {}
     };
     voter.executor.handle(now, tasks.map(Input::Task).into(), &mut note).unwrap();

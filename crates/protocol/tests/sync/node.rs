@@ -124,10 +124,11 @@ impl Node {
         let mut dones = Vec::new();
         let is_durable = |disk: &MemoryChain, height| disk.backup().extent().headers >= height;
         let inputs = self.verified.drain(..).chain(inputs).collect();
+        let mut storing = None;
         self.executor.handle(now, inputs, &mut |output| match output {
             Output::Done(done) => {
                 if let Done::Advanced(tip) = &done {
-                    assert!(is_durable(&self.disk, tip.height));
+                    assert!(!tip.is_stored || is_durable(&self.disk, tip.height));
                     self.tips.push(tip.clone());
                 }
                 dones.push(done);
@@ -137,7 +138,7 @@ impl Node {
                 self.committed.push(block);
             }
             Output::Verify(slice) => self.verified.push(Input::Verified(slice.run())),
-            Output::Store(_) => unreachable!("no test here opens a height early"),
+            Output::Store(syncing) => storing = Some(syncing),
             Output::Job(job) => job.run().unwrap(),
             Output::Send(to, request) => {
                 self.asked.push((to, request.ask.plain()));
@@ -152,6 +153,17 @@ impl Node {
                 }
             }
         })?;
+        if let Some(syncing) = storing {
+            syncing.run(&mut |output| match output {
+                Output::Committed(block) => {
+                    assert!(self.disk.backup().body(block.header.height).unwrap().is_some());
+                    self.committed.push(block);
+                }
+                Output::Done(Done::Stored) => {}
+                other => panic!("a sync ends with {other:?}"),
+            });
+            dones.extend(self.handle(vec![Input::Stored])?);
+        }
         Ok(dones)
     }
 

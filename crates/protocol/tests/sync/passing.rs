@@ -40,7 +40,8 @@ impl Follower {
     /// Commits a block, of which the follower only hears.
     fn announce(&mut self) -> Arc<Tip> {
         self.network.commit(Vec::new(), 0);
-        let tip = self.network.node.tips.last().unwrap().clone();
+        let tip = Tip::clone(self.network.node.tips.last().unwrap());
+        let tip = Arc::new(Tip { is_stored: true, ..tip });
         let presence = Consensus::Presence { height: tip.height, voting: true };
         self.replica.handle(self.now, Input::Message(peer(0), presence));
         tip

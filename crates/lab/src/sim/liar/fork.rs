@@ -42,6 +42,7 @@ impl Fork {
                 Output::Done(Done::Advanced(tip)) => self.tip = Some(tip),
                 Output::Done(Done::Built(block)) => self.built = Some(block),
                 Output::Job(job) => job.run().expect("memory can be written"),
+                Output::Store(syncing) => syncing.run(&mut drop),
                 _ => {}
             };
             self.executor.handle(now, inputs, &mut take).expect("the fork is a valid chain");

@@ -69,12 +69,12 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     columns: Option<u32>,
     /// The batches that a lane sends a block [default: as a node chooses]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=8))]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=4))]
     ticks: Option<u32>,
     /// What a lane sends itself in a tick before it passes transfers on [default: as a node chooses]
     #[arg(long, value_name = "BYTES")]
     keeps: Option<std::num::NonZeroUsize>,
-    /// Switches of the path, as in a node's KEYTURN_TUNING, such as "vote_links = false"
+    /// Switches of the path, as in a node's KEYTURN_TUNING, such as "ticks = 4"
     #[arg(long, value_name = "FIELDS", default_value = "", value_parser = keyturn_node::parse_tuning)]
     tuning: Tuning,
     #[arg(long, value_name = "K", default_value_t = 1)]

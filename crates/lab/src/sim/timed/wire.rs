@@ -207,8 +207,7 @@ impl<'a> Wire<'a> {
 
     pub fn send(&mut self, now: Duration, to: usize, payload: Payload, bytes: usize) {
         let is_bulk = matches!(&payload, Payload::Peer(_, Frame::Message(it)) if it.is_bulk());
-        let is_with_votes = self.stage.scenario.tuning.has_vote_links()
-            && matches!(&payload, Payload::Peer(_, frame) if !frame.is_data());
+        let is_with_votes = matches!(&payload, Payload::Peer(_, frame) if !frame.is_data());
         let unsent = Unsent { payload, bytes, left: bytes };
         let number = to + usize::from(is_with_votes) * self.mailboxes.len();
         self.connections[number].queues[usize::from(is_bulk)].push_back(unsent);

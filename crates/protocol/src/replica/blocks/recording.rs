@@ -37,7 +37,7 @@ impl Blocks {
             let known = self.known.entry(hash).or_default();
             // The write runs beside the execution.
             known.ticket =
-                known.ticket.or_else(|| is_to_record.then(|| cx.record_batches(&batches)));
+                known.ticket.or_else(|| is_to_record.then(|| cx.recording.require(&batches)));
             if !std::mem::replace(&mut known.executing, true) {
                 cx.fx.task(Task::Execute { block, batches, is_prepared });
             }
@@ -54,7 +54,7 @@ impl Blocks {
             return false;
         };
         let write = |cx: &mut Context, block: &Block| {
-            cx.batch_store.all_of(block).map(|batches| cx.record_batches(&batches))
+            cx.batch_store.all_of(block).map(|batches| cx.recording.require(&batches))
         };
         *ticket = ticket.or_else(|| write(cx, block));
         let is_served = ticket.is_some_and(|ticket| cx.recording.has_served(ticket));
@@ -83,7 +83,7 @@ impl Blocks {
         };
         self.speculated = Some((round, Duration::MAX));
         if votes {
-            cx.record_batches(&batches);
+            cx.recording.require(&batches);
         }
         cx.fx.task(Task::Speculate { height, round, batches });
     }

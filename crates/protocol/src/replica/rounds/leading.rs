@@ -77,7 +77,7 @@ impl Rounds {
     pub fn on_drafted(&mut self, round: Round, batches: &[BatchRef], cx: &mut Context) {
         if round == self.round {
             let held = batches.iter().filter_map(|named| cx.batch_store.get(&named.hash));
-            cx.record_batches(&Vec::from_iter(held.cloned()));
+            cx.recording.require(&Vec::from_iter(held.cloned()));
             let (height, late_us) = (self.vote_set.height, cx.pacemaker.late_us(cx.fx.now));
             let batches = batches.iter().map(|named| short(named.hash)).collect();
             let draft = Draft { height, round, batches, late_us };

@@ -212,7 +212,8 @@ impl Rounds {
             _ => {}
         }
         if matches!(ballot, Ballot::Prepare(_)) && !is_stored {
-            self.start_judging_lateness(cx);
+            let slack = lateness(cx.pacemaker.block, cx.pacemaker.to_prepared.typical());
+            cx.health.expect_votes(height, cx.fx.now + slack + cx.subscribers.longest_wait());
         }
         self.vote_set.certificates.keep(held.clone());
         let input = if is_stored { CoreInput::StoredCertificate } else { CoreInput::Certificate };
@@ -320,14 +321,6 @@ impl Rounds {
         if lacked && !self.lacks_votes(&statement) {
             cx.subscribers.hurry(cx.fx.now);
         }
-        // With 30% down a quorum waits for its slowest members, so none of them ever trails it.
-        if matches!(statement.ballot, Ballot::Prepare(_))
-            && cx.columns.has_relays()
-            && cx.tuning.has_late_relays()
-            && 2 * self.vote_batcher.weight_on(&statement).0 > total.0
-        {
-            self.start_judging_lateness(cx);
-        }
         if was_few && !is_few(&self.vote_batcher) {
             let silence = cx.relay_silence();
             cx.sources.expect(
@@ -336,13 +329,6 @@ impl Rounds {
                 silence,
             );
         }
-    }
-
-    /// Only the first call of a height counts.
-    fn start_judging_lateness(&self, cx: &mut Context) {
-        let slack = lateness(cx.pacemaker.block, cx.pacemaker.to_prepared.typical());
-        cx.health
-            .expect_votes(self.vote_set.height, cx.fx.now + slack + cx.subscribers.longest_wait());
     }
 
     /// Does all that the height allows now. A node that does not vote only follows.

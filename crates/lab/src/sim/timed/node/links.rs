@@ -12,7 +12,6 @@ use keyturn_protocol::{Dialect, Input, Message, Outgoing, Peer, To, executor};
 use super::{Effect, Node};
 use crate::sim::describe::describe;
 use crate::sim::timed::cpu::Thread;
-use crate::sim::timed::stage::Stage;
 use crate::sim::timed::wire::{Frame, HEADER_BYTES, Payload, length};
 use crate::sim::{Kind, costs, queues};
 
@@ -51,8 +50,8 @@ impl Link {
 }
 
 /// The thread that reads and writes a frame.
-pub fn thread_for(is_data: bool, stage: &Stage) -> Thread {
-    if is_data && stage.scenario.tuning.has_vote_links() { Thread::Data } else { Thread::Net }
+pub fn thread_for(is_data: bool) -> Thread {
+    if is_data { Thread::Data } else { Thread::Net }
 }
 
 impl Node<'_> {
@@ -90,13 +89,13 @@ impl Node<'_> {
             costs::charge(costs::signing(key.scheme) + costs::verifying(key.scheme, &[true]));
         }
         let bytes = HANDSHAKE_BYTES + 3 * keys.as_ref().map_or(0, length);
-        let handshakes = 1 + u32::from(self.stage.scenario.tuning.has_vote_links());
-        self.work(thread_for(true, self.stage), cost * handshakes, None);
+        // A link has two connections.
+        self.work(Thread::Data, cost * 2, None);
         self.write(to, link, frame(keys), bytes);
     }
 
     fn write(&mut self, to: usize, link: u64, frame: Frame, bytes: usize) {
-        let thread = thread_for(frame.is_data(), self.stage);
+        let thread = thread_for(frame.is_data());
         self.work_outside(thread, costs::TUNNEL.of(bytes), None);
         let write = Effect::Write(to, Payload::Peer(link, frame), bytes);
         self.work(thread, costs::WRITE.of(bytes), Some(write));
@@ -293,8 +292,7 @@ impl Node<'_> {
                 writes.push((far, number, message.clone(), bytes));
             }
         }
-        let stage = self.stage;
-        let thread = |message: &Message| thread_for(!message.goes_with_votes(), stage);
+        let thread = |message: &Message| thread_for(!message.goes_with_votes());
         writes.sort_by_key(|(far, _, message, _)| (thread(message), places[*far]));
         let mut last = None;
         for (far, number, message, bytes) in writes {

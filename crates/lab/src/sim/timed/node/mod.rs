@@ -142,7 +142,7 @@ impl<'a> Node<'a> {
                 self.tell_replica(Input::Offer { bundle, again: false });
             }
             (Payload::Peer(link, frame), Some(process)) => {
-                let thread = links::thread_for(frame.is_data(), self.stage);
+                let thread = links::thread_for(frame.is_data());
                 process.frames[usize::from(thread == Thread::Data)]
                     .push((from, link, frame, bytes));
                 self.core.wake(thread);

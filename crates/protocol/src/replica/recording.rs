@@ -1,6 +1,7 @@
-//! Batches in files of their own, each written once, and mostly before a draft names it.
+//! Puts batches in files of their own, each once, and mostly before a draft names it (journal/batch-files.md).
 //!
-//! One write is under way at a time. So a slow disk builds no queue, and what a vote waits for goes next.
+//! A block's proposal or prepare vote is asked for only once its [`Ticket`] is served. One write is under
+//! way at a time. So a slow disk builds no queue, and what a vote waits for goes next.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
@@ -13,12 +14,17 @@ use keyturn_ledger::Batch;
 use keyturn_mempool::BatchStore;
 use keyturn_storage::{BATCH_SERVES, BatchLog};
 
-use super::Ticket;
+use super::Context;
+use super::tuning::RECORDED_AHEAD_BYTES;
 use crate::Block;
 use crate::effects::Effects;
 
 /// Of a lane's bytes in blocks, about one in this many may be written ahead in vain.
 const USED_TO_WASTED: usize = 32;
+
+/// The number of the write that some batches wait for. It counts only at the height at which it was given.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(u64);
 
 /// Batches for the disk.
 #[derive(Debug)]
@@ -55,7 +61,7 @@ struct Entry {
 }
 
 #[derive(Debug, Default)]
-pub struct InFiles {
+pub struct Recording {
     open: Height,
     /// The batches that serve the open height, or will once their tickets are served.
     entries: HashMap<Hash, Entry>,
@@ -70,7 +76,7 @@ pub struct InFiles {
     debts: BTreeMap<ValidatorId, usize>,
 }
 
-impl InFiles {
+impl Recording {
     pub fn has_served(&self, ticket: Ticket) -> bool {
         ticket <= self.served
     }
@@ -83,6 +89,7 @@ impl InFiles {
         self.served = ticket;
     }
 
+    /// Has the batches of a draft or a block of the open height written, unless they have been.
     pub fn require(&mut self, batches: &[Arc<Batch>]) -> Ticket {
         let (ticket, open) = (self.next_ticket(), self.open);
         let require = |batch: &Arc<Batch>| {
@@ -101,7 +108,7 @@ impl InFiles {
     }
 
     /// Writes what is required, or else waiting batches that have the least of the bytes `ahead`.
-    pub fn write(
+    fn write(
         &mut self,
         store: &BatchStore,
         ahead: Option<RangeInclusive<usize>>,
@@ -164,5 +171,14 @@ impl InFiles {
             }
         }
         self.debts.retain(|_, debt| *debt > 0);
+    }
+}
+
+impl Context {
+    /// Starts the next write, if one is due.
+    pub(super) fn write_batches(&mut self) {
+        let least = self.tuning.recorded_ahead.unwrap_or(RECORDED_AHEAD_BYTES);
+        let ahead = self.core.is_voting().then_some(least..=self.limits.block);
+        self.recording.write(&self.batch_store, ahead, &mut self.fx);
     }
 }
