@@ -21,6 +21,14 @@ The crate `names` and Python's `references` now say what a text names, and both 
 Only a BIC with a real country makes a text such a name. That spares `inv/7` and `invoices/7`, though not `customer/7`, which would be a bank in Oman.
 A member id looks like any word, so its other spellings are ordinary references. The one in its message is still claimed, and clients follow a claim to its transaction.
 
+We first left it at that, and so brought in a double payment: JSON `alder/7` paid beside a pacs.008 of `ALDER`, which release 0.4.1's read had caught.
+
+| For a member id | Verdict |
+|---|---|
+| Claim the small letters too | Built, since only a claim stops a payment that is under way. Alone, it misses `Alder/7`, and all that earlier releases have paid |
+| Look for the name in capitals, and read its memo if it is there | Built. The index answers for a whole bulk, as it does for a BIC. A pruned block leaves the memo unknown, and the text is then refused |
+| Mark each member id on the chain once, and then refuse its other spellings as a BIC's | No claim for each transaction. But a bank's working references would be refused from the day of its first pacs.008 |
+
 ## Finding the other spellings
 
 | Option | Verdict |
@@ -87,5 +95,4 @@ Only another amount still gives `AM05`. Release 0.4.1 also rejected another bank
 
 - A mark of release 0.4.1 that matches keeps `ACSC`, since each resend across the upgrade would otherwise get 409. It still covers too little, and the memos that it wrote stay public.
 - A transaction looks for its BIC as the message spells it, in capitals and in small letters. It misses a payment that an earlier release made in another mix of cases, or with a space at the slash.
-- A payment under a member id in small letters no longer meets a transaction whose message spelt it otherwise, or which release 0.4.0 paid with no claim.
 - Claims still double the orders of a transaction from a head office. They can go once a protocol version shuts out the clients that pay under any spelling.

@@ -65,6 +65,26 @@ def test_a_claim_stands_for_its_transaction(client, bank, shop):
     assert [it.order for it in client.look_up(bank.account, "alder/TX-1")] == [paid]
 
 
+@pytest.mark.parametrize("mark", ["", " #6f1c22ab", " ~" + "5" * 32])
+def test_every_spelling_of_a_member_id_meets_its_transaction(client, bank, shop, mark):
+    paid = client.pay(bank, shop, 5, "ALDER/TX-1", memo="EUR 0.05 BBBBFRPPXXX" + mark).order
+    for text in ("alder/TX-1", "aLDer/TX-1", "ALDER / TX-1"):
+        with pytest.raises(Conflict) as conflict:
+            client.pay(bank, shop, 5, text)
+        assert conflict.value.first.order == paid
+        assert client.pay_many(bank, [(shop, 5, text)])[0].first.order == paid
+        assert [it.order for it in client.look_up(bank.account, text)] == [paid]
+    assert client.account(bank.account).balance == 995
+
+
+def test_a_text_in_capitals_that_no_transaction_has_is_another_payment(client, bank, shop):
+    for number, memo in enumerate(["", "EUR 8 ACME", "INV 5 ACME"]):
+        client.pay(bank, shop, 5, f"INV/{number}", memo=memo)
+        assert client.look_up(bank.account, f"inv/{number}") == []
+        client.pay(bank, shop, 5, f"inv/{number}", memo=memo)
+    assert client.account(bank.account).balance == 970
+
+
 def test_terms_get_no_name_under_which_no_hold_could_be_made(client, bank, shop):
     with pytest.raises(Invalid, match="no BIC"):
         TermsFile.draw(client.genesis, "AAAADEFF", shop, [(bank.account, shop, 1)])

@@ -1,6 +1,7 @@
 //! Looking up what became of a sender's reference.
 
-use keyturn_chain::{AccountId, Height, LogReceipt, Receipt, Reference};
+use keyturn_chain::{AccountId, Height, LogProof, LogReceipt, Order, Receipt, Reference};
+use keyturn_names::is_of_transaction;
 
 use crate::fate::{Inquiry, Proof, Sought};
 use crate::past::{Extent, Search, Wanted, is_received};
@@ -138,12 +139,36 @@ impl Light {
             Ok((Lookup::Found(receipt), _)) => Record::of(receipt),
             Ok((Lookup::Logged(receipt), _)) => Record::logged(&receipt.proof.entry),
             Err(Error::NoReceipt(record)) => *record,
+            Ok((Lookup::Absent { .. }, _)) if dating.takes(None) && self.has_log() => {
+                let Some(namesake) = text.namesake() else { return found };
+                let mut logged = None;
+                let keep = |it: LogProof| logged = Some(Sent::logged(&it.entry));
+                self.log_entries(sender, &[namesake], keep).await?;
+                return match logged {
+                    Some(sent) if self.is_transaction(&sent, None).await? => {
+                        Ok((self.evidence_of(sender, &sent).await?, Some(vec![sent.record])))
+                    }
+                    _ => found,
+                };
+            }
             _ => return found,
         };
         let is_claim = Sent { reference: text.reference(), record }.is_claim(sender);
         let Some(name) = text.transaction().filter(|_| is_claim) else { return found };
         let own = &[name.reference()];
         Box::pin(self.outcomes_under(sender, [own, own], dating, search)).await
+    }
+
+    /// Whether `sent` is the order of an ISO 20022 transaction. That takes its block, unless it is
+    /// `guess` but for its reference and its life.
+    pub(crate) async fn is_transaction(&self, sent: &Sent, guess: Option<Order>) -> Result<bool> {
+        let (reference, id) = (sent.reference, sent.record.id);
+        let guess = guess.map(|it| Order { reference, last_valid: id.last_valid(), ..it });
+        let order = match guess.filter(|it| it.id() == id) {
+            Some(order) => order,
+            None => self.receipt_of(&sent.record).await?.transfer.order,
+        };
+        Ok(is_of_transaction(&order, self.genesis().version))
     }
 
     /// Under protocol version 5, only the `logged` ones of the references count.

@@ -83,7 +83,7 @@ impl ReferenceText {
     }
 
     /// The transaction that it would name as `AGENT/TXID`. With no BIC, only a [claim](crate::Claim)
-    /// shows that it does.
+    /// or its [namesake](Self::namesake) shows that it does.
     pub fn transaction(&self) -> Option<TransactionName<'_>> {
         transaction_in(self.as_str())
     }
@@ -97,6 +97,14 @@ impl ReferenceText {
         others.push(name.reference());
         others.retain(|it| *it != own);
         others
+    }
+
+    /// The reference of the transaction that it would name with a member id, if that is not its own. An
+    /// order there is this payment's only if it [is a transaction's](crate::is_of_transaction), since
+    /// `inv/7` and `INV/7` are two payments.
+    pub fn namesake(&self) -> Option<Reference> {
+        let name = self.transaction().filter(|it| !it.has_bic())?;
+        Some(name.reference()).filter(|it| *it != self.reference())
     }
 
     /// Whether it matters that this text names a payment, beside its [former](Self::former) references.

@@ -1,7 +1,8 @@
 //! The name of a transaction with no UETR: its debtor agent, a slash and its `TxId`.
 
 use itertools::Itertools;
-use keyturn_chain::Reference;
+use keyturn_chain::{Action, Order, Reference};
+use keyturn_crypto::ProtocolVersion;
 
 use crate::{ReferenceText, hashed};
 
@@ -54,9 +55,13 @@ impl<'a> TransactionName<'a> {
     }
 
     /// The reference that a gateway [claims](crate::Claim) for it: that of the agent as it is spelt,
-    /// with a head office's BIC in eight letters. `None` if that is the right spelling.
+    /// with a head office's BIC in eight letters. If that is the right spelling, it is that of a member id in
+    /// small letters, under which any client may pay.
     pub fn claimed(&self) -> Option<Reference> {
-        Some(self.under(self.short_agent())).filter(|it| *it != self.reference())
+        let small = (!self.has_bic()).then(|| self.agent.to_ascii_lowercase());
+        let right = normal_agent(self.agent);
+        let mut agents = [self.short_agent()].into_iter().chain(small.as_deref());
+        agents.find(|it| *it != right).map(|it| self.under(it))
     }
 
     /// The references of the other spellings under which an earlier release is likely to have paid it.
@@ -76,6 +81,26 @@ impl<'a> TransactionName<'a> {
     fn under(&self, agent: &str) -> Reference {
         hashed(&[agent, "/", self.id].concat())
     }
+}
+
+/// Whether a gateway has made `order` for a transaction, on a network that began with `first_version`. Its
+/// memo then has a currency, its amount as a decimal, an agent and a mark. Up to version 5 there was no mark.
+pub fn is_of_transaction(order: &Order, first_version: ProtocolVersion) -> bool {
+    let amount = match &order.action {
+        Action::Pay { amount, .. } => amount.0.to_string(),
+        action => return matches!(action, Action::Message(_)),
+    };
+    let memo = str::from_utf8(order.details.memo.as_bytes()).unwrap_or_default();
+    let [currency, sum, agent, mark @ ..] = &memo.split(' ').collect_vec()[..] else {
+        return false;
+    };
+    currency.len() == 3
+        && currency.bytes().all(|it| it.is_ascii_uppercase())
+        && sum.replacen('.', "", 1).trim_matches('0') == amount.trim_matches('0')
+        && match mark.last() {
+            Some(mark) => mark.starts_with(['#', '~']),
+            None => first_version <= ProtocolVersion::V5 || has_shape_of_bic(agent),
+        }
 }
 
 /// A BIC or a member id in capitals. A BIC of eight letters names the head office. It never stands for

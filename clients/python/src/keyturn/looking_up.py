@@ -18,8 +18,8 @@ from .parallel import for_each
 from .past import Use, Uses
 from .queries import Queries
 from .reader import Account, Reader
-from .references import of_transaction
-from .results import Judge, Result, TooOld, best_of, is_claim
+from .references import namesake, of_transaction
+from .results import Judge, Result, TooOld, best_of, is_claim, is_of_transaction
 from .times import lowest_height_at
 from .transfers import ReceiptDecoder
 
@@ -78,6 +78,25 @@ def under_former_spellings(
     own = {name: it for name, it in own.items() if not is_claim(account.id, it)}
     for reference, each in found.items():
         results[reference] = best_of(reference, [*each, own.get(reference, each[0])])
+    return results
+
+
+def under_namesakes(
+    queries: Queries, account: Account, intents: Sequence[Intent]
+) -> dict[bytes, Result]:
+    """The results of those whose texts name a transaction with a member id, as `alder/7` may."""
+    named = ((it, name) for it in intents if account.has_logged and (name := namesake(it.text)))
+    results = dict[bytes, Result]()
+    while some := [*islice(named, _A_REQUEST)]:
+        logged = _said_to_be_logged(queries, account, [name for _, name in some])
+        for intent, name in (it for it in some if it[1].hex() in logged):
+            lasting = replace(intent.details, created_ms=None)
+            twin = replace(intent, references=[name], details=lasting)
+            shown = shown_by_nodes(queries, account, [twin]).get(name)
+            if shown is not None and is_of_transaction(shown, queries.trust.genesis.version):
+                # An earlier release may have paid both, and this payment's own outcome comes first.
+                own = shown_by_nodes(queries, account, [intent]).get(intent.reference, shown)
+                results[intent.reference] = shown if is_claim(account.id, own) else own
     return results
 
 

@@ -80,6 +80,13 @@ def of_transaction(text: str | None) -> bytes | None:
     return _hashed(name.text) if name else None
 
 
+def namesake(text: str | None) -> bytes | None:
+    """The reference of the transaction that `text` would name with a member id, unless it is its own."""
+    name = TransactionName.in_text(text or "")
+    is_other = name and not name.has_bic and name.text != (text or "").strip()
+    return of_transaction(text) if is_other else None
+
+
 def known_as(name: str | bytes | UUID) -> list[bytes]:
     """Every reference under which this payment may have been made, with today's first.
 

@@ -1,5 +1,6 @@
 """What can become of a payment, and what a node's answer proves about that."""
 
+import re
 from collections.abc import Iterable
 from functools import partial
 
@@ -8,11 +9,16 @@ from .clearing import Hold
 from .details import Details
 from .encoding import from_hex
 from .errors import KeyturnError, NodeError, Reused, UsedUnseen, require
+from .interbank import Message
 from .log import LogEntry, LogProof
 from .node import encoded_field, field
 from .queries import Queries
 from .reader import Account, Reader, VerifiedReceipt
 from .transfers import Order, Pay, Reason, ReceiptDecoder, Unpaid
+
+# A currency, an amount and an agent, and a mark. Up to protocol version 5 there was no mark.
+_TRANSACTION_MEMO = re.compile(rb"[A-Z]{3} ([0-9.]+) ([^ ]*)((?: .*)? [#~][^ ]*)?")
+_BIC = re.compile(rb"[A-Za-z0-9]{4}[A-Z]{2}[A-Za-z0-9]{2}(?:[A-Za-z0-9]{3})?")
 
 
 class Conflict(KeyturnError):
@@ -59,6 +65,19 @@ def is_claim(sender: bytes, result: Result | LogEntry) -> bool:
         claim = Order(sender, first.reference, 0, action, details=details)
         return first.attempt_at(claim) is not None
     return first.order.does(action, details)
+
+
+def is_of_transaction(result: Result, first_version: int) -> bool:
+    """Whether a gateway has made its order for a transaction, as its memo shows."""
+    first = result.first if isinstance(result, Conflict) else result
+    if not isinstance(first, VerifiedReceipt):
+        raise NodeError("pruned", "only its block shows whether a transaction has this name")
+    action, memo = first.order.action, _TRANSACTION_MEMO.fullmatch(first.order.details.memo)
+    if not isinstance(action, Pay):
+        return isinstance(action, Message)
+    if not memo or not (memo[3] or first_version <= 5 or _BIC.fullmatch(memo[2])):
+        return False
+    return memo[1].replace(b".", b"", 1).strip(b"0") == str(action.amount).encode().strip(b"0")
 
 
 def best_of(reference: bytes, results: Iterable[Result]) -> Result:

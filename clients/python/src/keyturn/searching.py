@@ -22,6 +22,7 @@ from .looking_up import (
     own_entries,
     shown_by_nodes,
     under_former_spellings,
+    under_namesakes,
     under_the_floor,
     use_in,
 )
@@ -75,6 +76,7 @@ class Search:
             spelled = with_columns(self._queries.trust.genesis, uses, intents)
             results = results_of(self._queries, account.id, spelled, uses)
             results |= under_former_spellings(self._queries, account, _without(intents, results))
+        results |= under_namesakes(self._queries, account, _without(intents, results))
         return results, _without(intents, results)
 
     def sort_past_pruned(
@@ -161,7 +163,8 @@ class Search:
         if (transaction := of_transaction(name.text)) is None:
             return found
         others = [it for it in found if not is_claim(account.id, it)]
-        if found and not others and transaction != name.reference:
+        is_claimed = found and transaction != name.reference
+        if not others and (is_claimed or under_namesakes(self._queries, account, [name])):
             return self._outcomes(account, Intent(Cancel(), [transaction]), since)
         return others
 

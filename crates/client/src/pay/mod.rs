@@ -118,6 +118,7 @@ impl Light {
         let mut tally = Tally::new(self, sender, payments);
         let through = tally.search_all(None, &mut |_, _| ()).await?.through();
         tally.look_up_logged(proof, &mut |_, _| ()).await?;
+        Box::pin(tally.look_up_namesakes(&mut |_, _| ())).await?;
         Box::pin(tally.refuse_redated(&mut |_, _| ())).await?;
         Box::pin(tally.refuse_misspelt(&mut |_, _| ())).await?;
         Ok(Attempts { fates: tally.fates(), through })

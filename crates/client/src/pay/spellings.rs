@@ -1,9 +1,11 @@
 //! What a run does about the other spellings of its payments' names. To the chain each is a reference
 //! of its own (journal/one-name-for-a-payment.md).
 
+use std::pin::pin;
+
 use itertools::Itertools;
 use keyturn_chain::{Height, Reference};
-use tokio::time::Instant;
+use tokio::time::{Duration, Instant, timeout};
 
 use super::Paid;
 use super::tally::Tally;
@@ -12,6 +14,9 @@ use crate::log::Awaited;
 use crate::past::Currency;
 use crate::record::Sent;
 use crate::{Dating, Error, ReferenceText, Result};
+
+/// If no block comes in this time beside two block times, the chain may have halted.
+const HALT: Duration = Duration::from_secs(1);
 
 /// Other spellings of payments' names that the log may have, each with its payment's place.
 #[derive(Default)]
@@ -37,7 +42,57 @@ impl Tally<'_> {
         if !self.state.as_ref().is_some_and(|state| state.has_logged()) {
             return Ok(());
         }
-        self.ask_log_for(self.payments.former, Awaited::All, on_result).await
+        self.ask_log_for(self.payments.former, Awaited::All, on_result).await?;
+        self.look_up_namesakes(on_result).await
+    }
+
+    /// Finds the open payments whose texts name a transaction with a member id.
+    pub async fn look_up_namesakes(
+        &mut self,
+        on_result: &mut impl FnMut(usize, &Paid),
+    ) -> Result<()> {
+        if !self.state.as_ref().is_some_and(|state| state.has_logged()) {
+            return Ok(());
+        }
+        self.meet_namesakes(self.namesakes(), Awaited::All, on_result).await
+    }
+
+    fn namesakes(&self) -> Vec<(Reference, u32)> {
+        let open = self.payments.texts.iter().filter(|it| self.is_open(it.1 as usize));
+        open.filter_map(|(text, place)| Some((text.namesake()?, *place))).collect()
+    }
+
+    async fn meet_namesakes(
+        &mut self,
+        mut namesakes: Vec<(Reference, u32)>,
+        awaited: Awaited,
+        on_result: &mut impl FnMut(usize, &Paid),
+    ) -> Result<()> {
+        namesakes.retain(|it| self.is_open(it.1 as usize));
+        let found = self.logged(namesakes.iter().map(|it| it.0).collect(), awaited).await?;
+        let found = found.into_iter().into_group_map_by(|it| it.reference);
+        for (reference, place) in namesakes {
+            let (Some([sent, ..]), place) =
+                (found.get(&reference).map(|it| &it[..]), place as usize)
+            else {
+                continue;
+            };
+            let guess = self.payments.list[place].order(self.sender, Height::GENESIS);
+            let paid = match self.light.is_transaction(sent, Some(guess)).await {
+                Ok(false) => continue,
+                Ok(true) => self.judge(place, sent, None),
+                Err(error) => Paid::Refused(error),
+            };
+            // An earlier release may have paid both, and this payment's own outcome comes first.
+            let own = vec![self.payments.list[place].reference];
+            let own = self.logged(own, Awaited::All).await?;
+            self.judge_all(own, on_result).await?;
+            if self.is_open(place) {
+                self.under_former.insert(place);
+                self.note(place, paid, on_result);
+            }
+        }
+        Ok(())
     }
 
     /// As [`Self::look_up_former`], for a teller, whose state of the account may be old. The account's
@@ -49,29 +104,51 @@ impl Tally<'_> {
     ) -> Result<()> {
         let mut sought = [live.as_slice(), quoted].concat();
         sought.retain(|&(_, place)| self.may_be_logged(place));
-        let Some(state) = self.state.as_ref().filter(|_| !sought.is_empty()) else { return Ok(()) };
+        let mut namesakes = self.namesakes();
+        let is_any = !sought.is_empty() || !namesakes.is_empty();
+        let Some(state) = self.state.as_ref().filter(|_| is_any) else { return Ok(()) };
         let currency = match self.light.end_of_quoted_orders() {
-            Some(end) if live.is_empty() => Currency::Through(end),
+            Some(end) if live.is_empty() && namesakes.is_empty() => Currency::Through(end),
             Some(_) => asked.map_or_else(Currency::present, Currency::At),
             None => Currency::present(),
         };
-        let references = Vec::from_iter(sought.iter().map(|it| it.0));
+        let references = Vec::from_iter(sought.iter().chain(&namesakes).map(|it| it.0));
         let index = self.light.index_of(state);
-        let awaited = match index.lasting_among(&references, currency).await {
+        // A halted node denies nothing, but still proves the outcome of a repeat.
+        let places = sought.iter().chain(&namesakes).map(|it| it.1 as usize).sorted().dedup();
+        let own = Vec::from_iter(places.map(|place| self.payments.list[place].reference));
+        let (light, height) = (self.light, self.light.height());
+        let mut read = pin!(index.lasting_among(&references, currency));
+        let mut used = timeout(HALT + 2 * light.block_time(), &mut read).await.ok();
+        if used.as_ref().map_or(light.height() == height, Result::is_err) {
+            let repeats = tokio::select! {
+                Ok(repeats) = self.logged(own, Awaited::Half) => repeats,
+                late = &mut read, if used.is_none() => {
+                    used = Some(late);
+                    Vec::new()
+                }
+                else => Vec::new(),
+            };
+            self.judge_all(repeats, on_result).await?;
+            if !sought.iter().chain(&namesakes).any(|it| self.is_open(it.1 as usize)) {
+                return Ok(());
+            }
+        }
+        let used = match used {
+            Some(used) => used,
+            None => read.await,
+        };
+        let awaited = match used {
             Ok(Some(used)) => {
                 sought.retain(|it| used.contains(&it.0));
+                namesakes.retain(|it| used.contains(&it.0));
                 Awaited::All
             }
             Ok(None) if self.lacks_all(&references, currency).await => return Ok(()),
-            Ok(None) => Awaited::Half,
-            // A halted node denies nothing, but still proves the outcome of a repeat.
-            Err(_) => {
-                let places = sought.iter().map(|it| it.1 as usize).sorted().dedup().collect();
-                self.inquire(places, Proof::Unneeded, on_result).await?;
-                Awaited::Half
-            }
+            Ok(None) | Err(_) => Awaited::Half,
         };
-        self.ask_log_for(&sought, awaited, on_result).await
+        self.ask_log_for(&sought, awaited, on_result).await?;
+        self.meet_namesakes(namesakes, awaited, on_result).await
     }
 
     /// Whether the state at hand, or an index that another process keeps, shows `references` unused.

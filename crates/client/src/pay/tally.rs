@@ -316,7 +316,8 @@ impl<'a> Tally<'a> {
     ) -> Result<()> {
         self.learn_state().await?;
         self.past = self.search_signed_before_log(to, on_result).await?;
-        self.look_up_logged(proof, on_result).await
+        self.look_up_logged(proof, on_result).await?;
+        Box::pin(self.look_up_namesakes(on_result)).await
     }
 
     async fn search_signed_before_log(

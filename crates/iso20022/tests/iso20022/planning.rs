@@ -126,6 +126,8 @@ fn a_transaction_claims_the_spelling_of_its_message_unless_that_is_its_own() {
         ("AaaaDeffXxx", Some("AaaaDeff"), "AaaaDeffXxx AAAADEFF aaaadeff aaaadeffxxx"),
         ("AAAADEFF123", None, "aaaadeff123"),
         ("021000021", None, ""),
+        ("ALDER", Some("alder"), ""),
+        ("Alder", Some("Alder"), "alder"),
     ] {
         let own = bank.only(&edited(UETR, "").replace("AAAADEFF", agent));
         assert_eq!(own.claim.map(|it| it.reference.0.to_vec()), claim.map(hashed), "{agent}");

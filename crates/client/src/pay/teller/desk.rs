@@ -66,8 +66,10 @@ impl Names {
         let mut all = Self::default();
         for (name, place) in names.into_iter().zip(0..) {
             all.former.extend(name.former.into_iter().map(|it| (it, place)));
-            all.logged.asked =
-                all.logged.asked.max(name.asked.filter(|_| !name.spellings.is_empty()));
+            all.logged.asked = all
+                .logged
+                .asked
+                .max(name.asked.filter(|_| !name.spellings.is_empty() || name.text.is_some()));
             all.logged.live.extend(name.spellings.into_iter().map(|it| (it, place)));
             all.logged.quoted.extend(name.quoted.map(|it| (it, place)));
             all.texts.extend(name.text.map(|it| (it, place)));

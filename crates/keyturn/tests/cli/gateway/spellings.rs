@@ -7,7 +7,7 @@ use keyturn_client::ReferenceText;
 use reqwest::Method;
 use serde_json::json;
 
-use super::iso20022::{by_txid, message, met, start, statuses};
+use super::iso20022::{by_txid, message, met, post, start, statuses};
 use super::{Gateway, ok, orders, refused, send, with};
 use crate::operators::{activation, api, pass};
 use crate::relay::{Fault, LOG, Relay};
@@ -129,14 +129,51 @@ fn known_limit_a_transaction_meets_what_an_earlier_release_paid_in_mixed_case() 
 }
 
 #[test]
-#[should_panic(expected = "both have paid")]
-fn known_limit_a_payment_meets_a_transaction_whose_message_spelt_its_member_id_otherwise() {
+fn every_spelling_of_a_member_id_finds_its_transaction_and_none_pays_it_again() {
     let (sandbox, _net) = with_bank(&quick(1));
-    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
+    let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
     let member = "<ClrSysMmbId><MmbId>ALDER</MmbId></ClrSysMmbId>";
     assert_eq!(statuses(&gateway, &by_txid().replace("<BICFI>AAAADEFF</BICFI>", member)), "ACSC");
-    gateway.pay(&orders(&sandbox)("alder/TX-1", 100));
-    assert_eq!(balance(&sandbox), 900, "both have paid");
+    // Releases 0.4.0 and 0.4.1 paid transactions with these very orders, and claimed nothing.
+    for (number, memo) in [(2, "EUR 1 BBBBFRPPXXX"), (3, "EUR 1 BBBBFRPPXXX #6f1c22ab")] {
+        ok(gateway.pay(&with(&order(&format!("ALDER/TX-{number}"), 100), "memo", memo)));
+    }
+    for text in ["alder/TX-1", "aLDer/TX-1", "ALDER / TX-1", "alder/TX-2", "Alder/TX-3"] {
+        let right = text.to_uppercase().replace(' ', "");
+        let [paid, found] = [&right, text].map(|it| {
+            let path = format!("/v1/payments/{}", it.replace('/', "%2F").replace(' ', "%20"));
+            gateway.get(&path).1["id"].take()
+        });
+        let list = json!({"payments": [order(text, 100)]});
+        for answer in [
+            gateway.pay(&order(text, 100)),
+            send(gateway.request(Method::POST, "/v1/atomic").json(&list)),
+        ] {
+            assert_eq!(refused(409, "conflict", answer)["first"]["id"], paid, "{text}");
+        }
+        for command in commands(&sandbox, text) {
+            let said = sandbox.run(&command).1.to_string();
+            assert!(said.contains(paid.as_str().unwrap()), "{command}: {said}");
+        }
+        assert_eq!(found, paid, "{text}");
+    }
+    assert_eq!(balance(&sandbox), 700);
+}
+
+#[test]
+fn of_a_transaction_and_a_payment_under_its_member_id_that_come_at_once_only_one_pays() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
+    let member = "<ClrSysMmbId><MmbId>ALDER</MmbId></ClrSysMmbId>";
+    let text = by_txid().replace("<BICFI>AAAADEFF</BICFI>", member);
+    for number in 1..=4 {
+        let id = format!("TX-{number}");
+        std::thread::scope(|scope| {
+            scope.spawn(|| post(&gateway, &text.replace("TX-1", &id)));
+            gateway.pay(&order(&format!("alder/{id}"), 100));
+        });
+    }
+    assert_eq!(balance(&sandbox), 600);
 }
 
 #[test]
