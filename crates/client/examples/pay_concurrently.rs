@@ -4,11 +4,10 @@
 
 use std::error::Error;
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Action, Amount, Outcome, Reference};
-use keyturn_client::{Client, Light, Paid, Payment, Wallet};
+use keyturn_client::{Client, Light, Paid, PayOptions, Payment, Teller, Wallet};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -22,20 +21,18 @@ async fn main() -> Result<(), Box<dyn Error>> {
     };
     let (receiver, rate, seconds): (_, u32, u32) =
         (receiver.parse()?, rate.parse()?, seconds.parse()?);
-    let light = Light::open(Path::new(genesis), nodes)?;
-    let payer = Wallet::open(Path::new(wallet))?.payer(&light).await?;
-    let shared = Arc::new((Client::start(light), payer));
+    let client = Client::start(Light::open(Path::new(genesis), nodes)?);
+    let teller = Teller::open(&client, Wallet::open(Path::new(wallet))?).await?;
 
     let (start, mut calls) = (Instant::now(), JoinSet::new());
     for number in 0..rate * seconds {
-        let (due, shared) = (start + Duration::from_secs(1) * number / rate, shared.clone());
+        let (due, teller) = (start + Duration::from_secs(1) * number / rate, teller.clone());
         sleep_until(due).await;
         calls.spawn(async move {
-            let (client, payer) = &*shared;
             let action = Action::Pay { receiver, amount: Amount(1) };
             let payment = [Payment::new(Reference(rand::random()), action)];
             let paid =
-                timeout(PATIENCE, client.pay(payer, &payment, None, |_| ())).await.ok()?.ok()?;
+                timeout(PATIENCE, teller.pay(&payment, PayOptions::default())).await.ok()?.ok()?;
             matches!(paid[0], Paid::Now(it) if it.outcome == Outcome::Settled)
                 .then(|| due.elapsed())
         });

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use keyturn_chain::Action;
-use keyturn_client::{Light, Paid, Payment, ReferenceText, Wallet};
+use keyturn_client::{Client, Light, Paid, Payment, ReferenceText, Teller, Together, Wallet};
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -11,14 +11,13 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let [genesis, wallet, receiver, amount, reference, nodes @ ..] = &arguments[..] else {
         return Err("expected GENESIS WALLET RECEIVER AMOUNT REFERENCE NODE...".into());
     };
-    let light = Light::open(Path::new(genesis), nodes)?;
-    let wallet = Wallet::open(Path::new(wallet))?;
+    let client = Client::start_briefly(Light::open(Path::new(genesis), nodes)?);
+    let teller = Teller::open(&client, Wallet::open(Path::new(wallet))?).await?;
 
     let reference: ReferenceText = reference.parse()?;
     let action = Action::Pay { receiver: receiver.parse()?, amount: amount.parse()? };
-    let payment = Payment::new(reference.reference(), action);
-    let next = wallet.next_payment(&light).await?;
-    match next.send_as(payment, &reference).await? {
+    let payments = [Payment::new(reference, action)];
+    match teller.pay(&payments, Together::Alone.into()).await?.remove(0) {
         Paid::Now(record) => println!("{:?} in block {}", record.outcome, record.height),
         Paid::Before(record) => {
             println!("{:?} earlier, in block {}", record.outcome, record.height)

@@ -3,7 +3,7 @@
 //! - [`Node`] is one node's HTTP API, typed and unverified.
 //! - [`Light`] asks any of several nodes, and believes only what it can verify.
 //! - [`Client`] submits transfers with failover, and answers with verified receipts.
-//! - [`Teller`] gathers many callers' payments from one account into bulks.
+//! - [`Teller`] pays from one account, once, and gathers many callers' payments into bulks.
 //! - [`Wallet`] keeps an account's keys, and the list of its orders from before protocol version 5.
 //!
 //! # Example
@@ -44,7 +44,9 @@ pub use light::{
 };
 pub use lookup::Lookup;
 pub use past::{Attempt, EarlierOrders, History, Point, ProvedState, Search, Signed, UsedNames};
-pub use pay::{Attempts, Counts, Drawn, NextPayment, Paid, Payment, Payments, Teller, Transaction};
+pub use pay::{
+    Attempts, Counts, Form, Letter, Name, OnResult, Paid, PayOptions, Payment, Teller, Together,
+};
 pub use payer::Payer;
 pub use record::Record;
 pub use submit::{Answer, Client, Pending, Stages, Statistics};

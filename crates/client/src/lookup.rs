@@ -47,7 +47,7 @@ impl Light {
         self.outcomes_under(sender, [references; 2], Dating::Any, search).await
     }
 
-    /// As [`Self::lookup`], with only the former spellings that [`Teller::pay_as`](crate::Teller::pay_as)
+    /// As [`Self::lookup`], with only the former spellings that a [`Teller`](crate::Teller)
     /// heeds: those from before protocol version 5, the one in quotes, and those of a transaction's name.
     pub async fn lookup_as(
         &self,

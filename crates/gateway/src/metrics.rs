@@ -53,12 +53,6 @@ impl Metrics {
     ) {
         use keyturn_client::Error::*;
         let result = match paid {
-            // Only a claim pays nothing.
-            Some(Paid::Now(it) | Paid::Before(it))
-                if it.outcome == Outcome::Rejected(keyturn_chain::Reason::ZeroAmount) =>
-            {
-                return;
-            }
             Some(Paid::Now(record)) => {
                 self.waits.observe(wait.as_secs_f64());
                 match record.outcome {

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use keyturn_chain::{AccountId, Height};
-use keyturn_client::{AccountFile, Client, Light, NextPayment, Payer, Search, Teller, Wallet};
+use keyturn_client::{AccountFile, Client, Light, Payer, Search, Teller, Wallet};
 use keyturn_crypto::{Keyring, MemberSecret, Signer};
 use keyturn_files::files::directory_of;
 use keyturn_payments::Error;
@@ -72,16 +72,6 @@ impl Party {
         Ok(payer.map_err(Error::of_sender)?)
     }
 
-    /// As [`Self::payer`], for a single payment.
-    pub async fn next_payment(&self, roots: &Roots, light: &Light) -> Result<NextPayment> {
-        match self {
-            Self::Path(wallet) => {
-                Ok(open_wallet(wallet)?.next_payment(light).await.map_err(Error::of_sender)?)
-            }
-            _ => Ok(NextPayment::new(light, self.payer(roots, light).await?)),
-        }
-    }
-
     /// As [`Self::payer`], for many payments that come singly. It also signs with the wallets `holders`.
     pub async fn teller(
         &self,
@@ -96,7 +86,7 @@ impl Party {
             _ if !holders.is_empty() => {
                 return Err(failure(BAD_INPUT, "with holders, name the account by its wallet"));
             }
-            _ => Teller::of_payer(client, self.payer(roots, client.light()).await?).await,
+            _ => Ok(Teller::of_payer(client, self.payer(roots, client.light()).await?)),
         };
         Ok(teller.map_err(Error::of_sender)?)
     }

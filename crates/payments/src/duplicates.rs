@@ -16,7 +16,7 @@ const NEAR_BLOCKS: u64 = 20;
 /// Ties the open rows of a partly paid list to its first outcome, for a later [`find`].
 pub(crate) fn note(light: &Light, sender: AccountId, payroll: &Payroll, fates: &[Fate]) {
     let height = |it: &Fate| if let Fate::Made(it) = it { it.proved_height() } else { None };
-    let open = fates.iter().positions(Fate::is_open).map(|at| payroll.payments[at].reference);
+    let open = fates.iter().positions(Fate::is_open).map(|at| payroll.payments[at].reference());
     if let Some((first, notes)) =
         fates.iter().filter_map(height).min().zip(Begun::of(light, sender))
         && let open @ [_, ..] = &Vec::from_iter(open)[..]
@@ -41,7 +41,7 @@ pub(crate) async fn find(
     if !fates.iter().any(Fate::is_open) {
         return Ok(found);
     }
-    let rows = payroll.payments.iter().map(|it| it.reference);
+    let rows = payroll.payments.iter().map(|it| it.reference());
     let noted = Begun::of(light, sender).and_then(|it| it.height(rows)).filter(|&it| it <= tip);
     let begun = payroll.begun.into_iter().chain(noted).min();
     let Some(first) = first.or(begun.map(Some)) else { return Ok(found) };
@@ -51,15 +51,15 @@ pub(crate) async fn find(
     let open = open.into_group_map_by(|&at| (payroll.rows[at].to, payroll.rows[at].amount.0));
     let mut open: HashMap<_, _> =
         open.into_iter().map(|(terms, at)| (terms, at.into_iter())).collect();
-    let own = payroll.payments.iter().map(|it| it.reference).zip(0..);
-    let name =
-        |(reference, at): (_, u32)| (reference, payroll.payments[at as usize].details.created);
-    let own: HashSet<_> = own.chain(payroll.all_former().iter().copied()).map(name).collect();
+    let name = |(reference, at): (_, usize)| (reference, payroll.payments[at].details.created);
+    let own: HashSet<_> = payroll.references().map(name).collect();
+    let ids: HashSet<_> = made().map(|it| it.id).collect();
     let on_entries = |entries: &[Entry]| {
         let lost = entries.iter().filter(|it| {
             (it.role, it.outcome) == (Role::Payer, Outcome::Settled)
                 && (it.height >= first || runs.contains(&it.transfer.last_valid()))
                 && !own.contains(&(it.reference, it.details.created))
+                && !ids.contains(&it.transfer)
         });
         found.extend(lost.filter_map(|it| {
             Some((open.get_mut(&(it.counterparty, it.amount.0))?.next()?, it.reference))

@@ -67,13 +67,13 @@ impl Forecast {
         }
         let earlier = match purpose {
             Purpose::Sign | Purpose::SignFile => {
-                payroll.earlier_attempts(light, sender, search).await
+                light.attempts_before_signing(sender, &payroll.payments, search).await
             }
             Purpose::SignNew => {
                 light.require_fit(&account, &payroll.payments)?;
                 Ok(Attempts { fates: vec![Fate::Unshown; payroll.rows.len()], through: height })
             }
-            Purpose::Submit => payroll.known_attempts(light, sender, search).await,
+            Purpose::Submit => light.known_attempts(sender, &payroll.payments, search).await,
         };
         let Attempts { fates, through } = earlier.map_err(Error::of_search)?;
         assert!(height <= through, "a long order must follow only orders that were searched");

@@ -19,7 +19,6 @@ mod notice;
 mod payroll;
 pub mod period;
 mod run;
-mod spellings;
 pub mod terms;
 
 pub use error::{Error, Result};

@@ -1,13 +1,11 @@
 //! A list of payments from one account.
 
-use std::collections::HashSet;
+use std::iter::repeat;
 use std::str::FromStr;
-use std::sync::OnceLock;
 
 use jiff::Timestamp;
 use keyturn_chain::{AccountId, Action, Amount, Details, Height, Order, Reference};
-use keyturn_client::{Payment, Payments, ReferenceText, Search};
-use parking_lot::Mutex;
+use keyturn_client::{Name, Payment, ReferenceText};
 
 use crate::{Error, Result};
 
@@ -25,13 +23,6 @@ pub struct Expected {
 pub struct Payroll {
     pub rows: Vec<Row>,
     pub payments: Vec<Payment>,
-    pub former: Vec<(Reference, u32)>,
-    /// As [`Payments::texts`].
-    texts: Vec<(ReferenceText, u32)>,
-    /// Takes the place of `former` if a search has found more spellings.
-    pub(crate) former_with_columns: OnceLock<Vec<(Reference, u32)>>,
-    /// The account's references that the rows' columns have been compared with.
-    pub(crate) compared: Mutex<HashSet<Reference>>,
     /// The first height in the results of an earlier run of it, whose row it may have lost since.
     pub(crate) begun: Option<Height>,
     pub total: u128,
@@ -74,14 +65,11 @@ impl Row {
 }
 
 impl Payroll {
-    pub fn payments<'a>(&'a self, search: &'a Search) -> Payments<'a> {
-        let (list, former) = (&self.payments, self.all_former());
-        Payments { list, former, texts: &self.texts, search: Some(search) }
-    }
-
-    /// Its former references, with those that a search has found.
-    pub(crate) fn all_former(&self) -> &[(Reference, u32)] {
-        self.former_with_columns.get().unwrap_or(&self.former)
+    /// The rows' references and their former ones, each with its place.
+    pub(crate) fn references(&self) -> impl Iterator<Item = (Reference, usize)> {
+        let each = self.payments.iter().zip(0..);
+        let former = each.clone().flat_map(|(it, at)| it.name.former().into_iter().zip(repeat(at)));
+        former.chain(each.map(|(it, at)| (it.reference(), at)))
     }
 
     /// Has all its rows settle together, or none.
@@ -111,25 +99,18 @@ impl Payroll {
     /// Adds an order of any kind, whose account and amount are those of `row`.
     pub fn push_action(&mut self, row: Row, action: Action, details: Details) {
         self.total += u128::from(row.amount.0);
-        let (mut former, place) = (row.reference.former(), self.rows.len() as u32);
-        for &padded in &row.padded {
-            if !former.contains(&padded) && padded != row.reference.reference() {
-                former.push(padded);
-            }
-        }
-        self.former.extend(former.into_iter().map(|former| (former, place)));
-        self.texts.extend(row.reference.is_special().then(|| (row.reference.clone(), place)));
-        self.push_order(row, action, details);
+        let mut name = Name::from(row.reference.clone());
+        name.add_spellings(row.padded.iter().copied());
+        self.payments.push(Payment { details, ..Payment::new(name, action) });
+        self.rows.push(row);
     }
 
     /// Adds the order that withdraws the payment `row`. It has no former spellings, since cancelling
     /// one of those leaves the payment live.
     pub(crate) fn push_cancel(&mut self, row: Row, created: Option<u64>) {
-        self.push_order(row, Action::Cancel, Details { created, ..Details::NONE });
-    }
-
-    fn push_order(&mut self, row: Row, action: Action, details: Details) {
-        self.payments.push(Payment { reference: row.reference.reference(), action, details });
+        let details = Details { created, ..Details::NONE };
+        self.payments
+            .push(Payment { details, ..Payment::new(row.reference.reference(), Action::Cancel) });
         self.rows.push(row);
     }
 }

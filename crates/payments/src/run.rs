@@ -5,7 +5,9 @@ use std::path::Path;
 
 use futures_util::{StreamExt, stream};
 use keyturn_chain::{AccountId, Details, Height, Outcome, Transfer};
-use keyturn_client::{Client, Fate, Light, Paid, Payer, Record, Search};
+use keyturn_client::{
+    Client, Fate, Light, Paid, PayOptions, Payer, Record, Search, Teller, Together,
+};
 use serde_json::{Value, json};
 
 use crate::begun::Begun;
@@ -110,28 +112,29 @@ impl Run {
         // If it is cut short, only its open rows may be left to tie the paid ones to the file.
         let notes = Begun::of(light, self.sender).filter(|_| self.purpose.may_be_of_file());
         let open = self.payroll.payments.iter().zip(&known).filter(|(_, paid)| paid.is_none());
-        let (open, start) = (Vec::from_iter(open.map(|it| it.0.reference)), light.height().next());
+        let (open, start) =
+            (Vec::from_iter(open.map(|it| it.0.reference())), light.height().next());
         notes.iter().for_each(|it| drop(it.note(&open, start)));
         let mut done =
             if self.purpose != Purpose::Submit { known.iter().flatten().count() } else { 0 };
-        let note = |place: usize, paid: &Paid| {
+        let mut note = |place: usize, paid: &Paid| {
             (self.paid[place], done) = (Some(paid.clone()), done + 1);
             notify(Notice::Ended { done, rows: self.paid.len() });
         };
-        let payments = self.payroll.payments(&self.search);
-        let paid = match sending {
+        let keyless = || Teller::without_keys(&client, self.sender);
+        let (teller, together) = match sending {
             Sending::Sign(payer) if self.payroll.is_atomic() => {
                 let order =
                     self.payroll.atomic_order(self.sender, light.last_valid(light.height()));
                 let signed = payer.sign(light.network(), Vec::from_iter(order)).await?;
-                client.pay_signed(signed, payments, note).await
+                (keyless(), Together::Signed(signed))
             }
-            Sending::Sign(payer) => {
-                let columns = |used| self.payroll.new_columns(used);
-                client.pay_rest(&payer, payments, known, columns, note).await
-            }
-            Sending::Signed(transfers) => client.pay_signed(transfers, payments, note).await,
+            Sending::Sign(payer) => (Teller::of_payer(&client, *payer), Together::Alone),
+            Sending::Signed(transfers) => (keyless(), Together::Signed(transfers)),
         };
+        let (search, known) = (Some(&self.search), Some(known));
+        let options = PayOptions { together, on_result: Some(&mut note), search, known };
+        let paid = teller.pay(&self.payroll.payments, options).await;
         self.paid = paid.map_err(Error::of_search)?.into_iter().map(Some).collect();
         if self.paid.iter().all(|paid| record(paid).is_some()) {
             notes.iter().for_each(|it| it.forget(&open, start));
@@ -225,7 +228,7 @@ impl Run {
         let Details { created, memo } = &payroll.payments[place].details;
         json!({
             "line": row.line, "reference": row.reference.as_str(),
-            "reference_hex": payroll.payments[place].reference, "to": row.to, "amount": row.amount,
+            "reference_hex": payroll.payments[place].reference(), "to": row.to, "amount": row.amount,
             "outcome": outcome, "reason": reason, "height": height, "id": id,
             "earlier": matches!(paid, Some(Paid::Before(_))), "from": self.sender, "former_hex": row.former_hex(),
             "time": height.and_then(|height| self.times.get(&height)),

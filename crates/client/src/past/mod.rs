@@ -165,26 +165,7 @@ impl Light {
         Ok(found)
     }
 
-    /// The references of all of `sender`'s orders that the Python client of release 0.1 can have made.
-    /// Many payments are compared with these, since their [columns](crate::ReferenceText::in_columns)
-    /// would not fit in memory.
-    pub async fn early_references(
-        &self,
-        sender: AccountId,
-        search: &Search,
-    ) -> Result<HashSet<Reference>> {
-        self.early_references_in(sender, Extent::Whole(search.wallet.as_deref())).await
-    }
-
-    /// Those of them from [`Search::since`] on, for when nodes have pruned the others.
-    pub async fn early_references_since(
-        &self,
-        sender: AccountId,
-        search: &Search,
-    ) -> Result<HashSet<Reference>> {
-        self.early_references_in(sender, Extent::Since(search.since, search.after)).await
-    }
-
+    /// The references of `sender`'s orders that the Python client of release 0.1 can have made.
     pub(crate) async fn early_references_in(
         &self,
         sender: AccountId,

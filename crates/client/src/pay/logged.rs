@@ -1,7 +1,7 @@
 //! What a run learns from protocol version 5 on. The chain then refuses a repeat, so these look-ups
 //! only say what has happened, and no signature waits for them (journal/paying-without-state.md).
 
-use keyturn_chain::{Account, AccountId, AccountKind, Action, Floor, Height};
+use keyturn_chain::{Account, AccountId, AccountKind, Action, Dispatch, Floor, Height};
 use keyturn_crypto::Rule;
 use keyturn_names::{KEPT_FOR_TERMS, is_of_terms};
 
@@ -12,6 +12,9 @@ use crate::log::Sender;
 use crate::{Dating, Error, Light, Result};
 
 pub(crate) const ONLY_DATED: &str = "only a dated account's payment takes `created`";
+
+/// Sealing adds a tag.
+const MAX_LETTER_BYTES: usize = Dispatch::MAX_CIPHERTEXT_BYTES - 16;
 
 impl Light {
     /// Fails if the network's version or the kind of `sender` does not take one of `payments`.
@@ -30,14 +33,22 @@ impl Light {
 pub(super) fn require_fit(kind: Option<AccountKind>, payments: &[Payment]) -> Result<()> {
     let settles_terms = payments.iter().all(|it| it.details.created.is_none())
         && payments.iter().any(|it| matches!(it.action, Action::Accept(_)));
-    let misfit = |payment @ Payment { reference, action, details }: &Payment| {
+    let misfit = |payment @ Payment { name, action, details, letter, .. }: &Payment| {
+        let reference = &name.reference();
+        let is_dated = kind == Some(AccountKind::Dated) && !name.is_lasting();
         let is_new = || {
             payment
                 .order(AccountId::default(), Height::GENESIS)
                 .since()
                 .has(Rule::LastingReferences)
         };
-        match (details.created, kind == Some(AccountKind::Dated) && !action.is_always_lasting()) {
+        match (details.created, is_dated && !action.is_always_lasting()) {
+            _ if matches!(action, Action::Message(_)) != letter.is_some() => {
+                Some("a message has a letter, and no other order has")
+            }
+            _ if letter.as_ref().is_some_and(|it| it.plaintext.len() > MAX_LETTER_BYTES) => {
+                Some("the message is too long")
+            }
             _ if action.is_bulk() => Some("a payment cannot be a bulk"),
             _ if matches!(action, Action::Accept(_) | Action::Decline(_))
                 && !details.memo.is_empty() =>
@@ -82,7 +93,7 @@ impl Tally<'_> {
     /// As [`Light::require_fit`]. But setting the blocks' time back can leave a dated account's floor above
     /// every time that a block takes. It then makes lasting payments, and may repeat those for ever.
     pub async fn require_fit(&self) -> Result<()> {
-        let (light, list) = (self.light, self.payments.list);
+        let (light, list) = (self.light, self.payments);
         let strict = require_fit(self.state.as_ref().map(|it| it.account.standing.kind()), list);
         let floor = self.state.as_ref().and_then(Sender::floor).filter(|_| strict.is_err());
         let Some(floor) = floor else { return strict };
@@ -95,7 +106,7 @@ impl Tally<'_> {
         );
         let mut is_fit = light.newest().is_some_and(|block| floor >= block.time_ms + ahead);
         if !is_fit {
-            let references = Vec::from_iter(list.iter().map(|it| it.reference));
+            let references = Vec::from_iter(list.iter().map(Payment::reference));
             light.log_entries(self.sender, &references, |_| is_fit = true).await?;
         }
         if is_fit { Ok(()) } else { strict }
@@ -134,7 +145,7 @@ impl Tally<'_> {
         let Some(state) = self.state.as_ref().filter(|_| !places.is_empty()) else { return Ok(()) };
         let sought = places.iter().map(|&place| Sought {
             place,
-            reference: self.payments.list[place].reference,
+            reference: self.payments[place].reference(),
             dating: Dating::of(self.created(place)),
         });
         let inquiry = Inquiry::new(self.light, state, &self.wanted, sought.collect());

@@ -1,10 +1,11 @@
 //! Paying exactly once, however long ago an earlier attempt was.
 
 mod deadline;
-mod drawn;
 mod flow;
 mod logged;
-mod next;
+mod name;
+mod packing;
+mod payment;
 mod redated;
 mod signed;
 mod spellings;
@@ -12,54 +13,69 @@ mod tally;
 mod teller;
 mod turn;
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use keyturn_api::ErrorCode;
-use keyturn_chain::{AccountId, Action, Details, Height, Order, Outcome, Receipt, Reference};
+use keyturn_chain::{AccountId, Action, Height, Order, Outcome, Receipt, Transfer};
 use keyturn_crypto::Rule;
+use tokio::time::sleep;
 
-pub use self::drawn::Drawn;
 use self::flow::Flow;
 pub(crate) use self::logged::ONLY_DATED;
-pub use self::next::NextPayment;
+pub use self::name::Name;
+use self::packing::Packing;
+pub use self::payment::{Form, Letter, Payment};
 use self::tally::{Grouping, Tally, Unused};
-pub(crate) use self::teller::Tellers;
-pub use self::teller::{Counts, Teller, Transaction};
+pub use self::teller::{Counts, Teller};
 use self::turn::Slot;
 use crate::fate::Proof;
+use crate::light::off_thread;
 use crate::record::Sent;
-use crate::{
-    Answer, Client, Dating, Error, Fate, Light, Payer, Pending, Record, ReferenceText, Result,
-    Search,
-};
+use crate::{Answer, Client, Dating, Error, Fate, Light, Payer, Pending, Record, Result, Search};
 
 /// The most payments that wait for receipts at one time.
 const IN_FLIGHT: usize = 16_384;
 
-/// What an account orders. All attempts at it have the same reference.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Payment {
-    pub reference: Reference,
-    pub action: Action,
-    /// Its memo, and from a dated account its creation time. Every attempt must have the same.
-    pub details: Details,
+/// Gets each payment's place and result as that ends.
+pub type OnResult<'a> = &'a mut (dyn FnMut(usize, &Paid) + Send);
+
+/// How [`Teller::pay`] sends its payments.
+#[derive(Default)]
+pub struct PayOptions<'a> {
+    pub together: Together,
+    pub on_result: Option<OnResult<'a>>,
+    /// For a list that is sent alone or signed, in place of the search with the teller's own wallet.
+    pub search: Option<&'a Search>,
+    /// For a list that is sent alone, what [`Light::attempts_before_signing`] has just found. The payments
+    /// that have a result there, by [`Fate::paid`], keep it and are not sent.
+    pub known: Option<Vec<Option<Paid>>>,
 }
 
-/// Payments of one sender whose references differ, and how to find earlier attempts at them.
-#[derive(Debug, Clone, Copy)]
-pub struct Payments<'a> {
-    pub list: &'a [Payment],
-    /// Other references that a payment may have been made under, each with its place in the list.
-    /// See [`ReferenceText::former`](crate::ReferenceText::former).
-    pub former: &'a [(Reference, u32)],
-    /// The texts that name payments and [are special](ReferenceText::is_special), in order of their
-    /// places. No new payment is made under one that is misspelt.
-    pub texts: &'a [(ReferenceText, u32)],
-    /// `None` if the sender has no wallet here.
-    pub search: Option<&'a Search>,
+impl From<Together> for PayOptions<'_> {
+    fn from(together: Together) -> Self {
+        Self { together, ..Self::default() }
+    }
+}
+
+/// What the payments of one call share a signature with.
+#[derive(Debug, Clone, Default)]
+pub enum Together {
+    /// With those of other calls that come at about the same time. Of calls that wait for the same payment,
+    /// at most one gets [`Paid::Now`]. A payment gets [`Error::Busy`] while 32,768 others are waiting.
+    #[default]
+    Shared,
+    /// Only with each other, for a list of any length or a program that pays and ends. Dropping the future
+    /// sends nothing more.
+    Alone,
+    /// They are one atomic bulk, of up to 256 of `Pay` and `Accept`.
+    Whole,
+    /// They are the members of these transfers, in order, which were signed elsewhere. One that expires is
+    /// refused. A bulk that would repeat an earlier payment is not sent.
+    Signed(Vec<Transfer>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -89,9 +105,11 @@ impl Light {
     pub async fn earlier_attempts(
         &self,
         sender: AccountId,
-        payments: Payments<'_>,
+        payments: &[Payment],
+        search: &Search,
     ) -> Result<(Vec<Option<Paid>>, Height)> {
-        let Attempts { fates, through } = self.attempts(sender, payments, Proof::AtAnyCost).await?;
+        let Attempts { fates, through } =
+            self.attempts(sender, payments, search, Proof::AtAnyCost).await?;
         if fates.contains(&Fate::Unshown) {
             return Err(Error::NoStatement);
         }
@@ -104,18 +122,20 @@ impl Light {
     pub async fn attempts_before_signing(
         &self,
         sender: AccountId,
-        payments: Payments<'_>,
+        payments: &[Payment],
+        search: &Search,
     ) -> Result<Attempts> {
-        self.attempts(sender, payments, Proof::IfCheap).await
+        self.attempts(sender, payments, search, Proof::IfCheap).await
     }
 
     async fn attempts(
         &self,
         sender: AccountId,
-        payments: Payments<'_>,
+        payments: &[Payment],
+        search: &Search,
         proof: Proof,
     ) -> Result<Attempts> {
-        let mut tally = Tally::new(self, sender, payments);
+        let mut tally = Tally::of_list(self, sender, payments, search);
         let through = tally.search_all(None, &mut |_, _| ()).await?.through();
         tally.look_up_logged(proof, &mut |_, _| ()).await?;
         Box::pin(tally.look_up_namesakes(&mut |_, _| ())).await?;
@@ -131,92 +151,6 @@ impl Light {
 }
 
 impl Client {
-    /// Makes each of `payments`, whose references differ, take effect at most once, and returns
-    /// what became of each. `on_result` sees each as it ends.
-    ///
-    /// From protocol version 5 the chain refuses a repeat, and proves its first outcome. It does not
-    /// know the account's orders from before that version, so those are searched first, whatever
-    /// `since` is. If nobody has them, nothing is signed. A payment that expires with no outcome is
-    /// signed again. From protocol version 3, one signature covers many payments.
-    ///
-    /// Dropping the future sends nothing more. Each payment that `on_result` has not seen is then in
-    /// doubt, and the same call finishes it.
-    ///
-    /// From protocol version 5, calls with one payment and no `since` share a [`Teller`]. Their bulk is
-    /// sent for as long as any of them waits.
-    pub async fn pay(
-        &self,
-        payer: &Payer,
-        payments: &[Payment],
-        since: Option<Height>,
-        mut on_result: impl FnMut(&Paid),
-    ) -> Result<Vec<Paid>> {
-        if let ([payment], None, true) = (payments, since, self.light().has_log()) {
-            match self.teller_of(payer).pay(payment.clone()).await {
-                // With no list of earlier orders, the log may still have its outcome.
-                Err(error) if error.is_pruned() => {}
-                paid => return paid.inspect(on_result).map(|paid| vec![paid]),
-            }
-        }
-        let search = since.map(Search::since);
-        let payments =
-            Payments { list: payments, former: &[], texts: &[], search: search.as_ref() };
-        self.pay_all(payer, payments, |_, paid| on_result(paid)).await
-    }
-
-    /// As [`Self::pay`], with a wallet and former references. `on_result` also gets the
-    /// payment's place.
-    pub async fn pay_all(
-        &self,
-        payer: &Payer,
-        payments: Payments<'_>,
-        on_result: impl FnMut(usize, &Paid),
-    ) -> Result<Vec<Paid>> {
-        self.pay_at(None, payer, Tally::new(self.light(), payer.account, payments), on_result).await
-    }
-
-    /// As [`Self::pay_all`], for payments whose [columns](crate::ReferenceText::in_columns) are too
-    /// many for [`Payments::former`]. Before a search, `columns` gets [`Light::early_references`], and
-    /// gives those that are spellings of a payment, each with that payment's place. The payments that
-    /// have a result in `known`, which is from [`Fate::paid`], keep it and are not sent.
-    pub async fn pay_rest(
-        &self,
-        payer: &Payer,
-        payments: Payments<'_>,
-        known: Vec<Option<Paid>>,
-        columns: impl Fn(HashSet<Reference>) -> Vec<(Reference, u32)> + Sync,
-        on_result: impl FnMut(usize, &Paid),
-    ) -> Result<Vec<Paid>> {
-        assert_eq!(known.len(), payments.list.len(), "each payment has a place for its result");
-        let mut tally = Tally::new(self.light(), payer.account, payments).with_columns(&columns);
-        (tally.results, tally.is_looked_up) = (known, true);
-        self.pay_at(None, payer, tally, on_result).await
-    }
-
-    /// As [`Self::pay_all`]. The first attempts are signed at the verified `height`, or at the tip.
-    async fn pay_at(
-        &self,
-        height: Option<Height>,
-        payer: &Payer,
-        mut tally: Tally<'_>,
-        mut on_result: impl FnMut(usize, &Paid),
-    ) -> Result<Vec<Paid>> {
-        // The run that had this slot before may have paid these very orders, so the search must
-        // reach its receipts.
-        let (light, slot) = (self.light(), Slot::take(self.light()));
-        let floor = light.floor();
-        light.recall_acknowledged();
-        let height = height.filter(|_| light.floor() == floor);
-
-        let unused = tally.search_all(height, &mut on_result).await?;
-        if !tally.is_looked_up {
-            tally.look_up_former(&mut on_result).await?;
-        }
-        self.sign_and_send(payer, &mut tally, unused, &slot, &mut on_result).await?;
-        tally.keep_names().await;
-        Ok(tally.finish())
-    }
-
     /// Signs and sends the payments that `tally` has open, until each has an outcome.
     async fn sign_and_send(
         &self,
@@ -228,7 +162,7 @@ impl Client {
     ) -> Result<()> {
         let (light, window) = (self.light(), self.light().genesis().window_blocks);
         let payments = tally.payments;
-        if let Some(signed) = payments.search.and_then(|search| search.signed(light.network()))
+        if let Some(signed) = tally.search.signed(light.network())
             && tally.state.is_none()
         {
             light.require_none_dormant(&signed, Vec::from_iter(tally.open_references())).await?;
@@ -236,7 +170,7 @@ impl Client {
         Box::pin(tally.refuse_redated(on_result)).await?;
         Box::pin(tally.refuse_misspelt(on_result)).await?;
         let mut claimed = Vec::new();
-        let mut unsent: VecDeque<_> = (0..payments.list.len()).collect();
+        let mut unsent: VecDeque<_> = (0..payments.len()).collect();
         unsent.retain(|&place| tally.is_open(place));
         let (mut attempts, mut flow) = (FuturesUnordered::new(), Flow::new(self.copied()));
         let (mut may_be_too_old, said_before) = (false, self.said_blocks());
@@ -261,13 +195,19 @@ impl Client {
                     places.sort_unstable();
                 }
                 let timely = tally.refuse_late(&mut places, on_result);
-                let open = places.iter().map(|&at| &payments.list[at]);
+                let open = places.iter().map(|&at| &payments[at]);
                 let last_valid = slot.last_valid(light.last_valid(unused.through())).min(timely);
                 let orders = match (tally.grouping, places.len()) {
                     (Grouping::Whole, _) | (Grouping::Joined, 2..) => {
                         Vec::from_iter(Payment::atomic_order(open, payer.account, last_valid))
                     }
-                    _ => Payment::orders(open, payer.account, last_valid, light.bulk_size()),
+                    _ => {
+                        let (network, version) = (light.network(), light.version());
+                        let packing =
+                            Packing { network, version, sender: payer.account, last_valid };
+                        let open = Vec::from_iter(open.cloned());
+                        off_thread(move || packing.orders(&open)).await?
+                    }
                 };
                 let signed = payer.sign(light.network(), orders).await?;
                 let mut pending = Vec::new();
@@ -281,8 +221,10 @@ impl Client {
                 for (place, (pending, bytes)) in places.into_iter().zip(pending) {
                     tally.note_sending(place, last_valid);
                     let valid = last_valid.back(window)..=last_valid;
+                    let pause = payments[place].deadline.map(|_| light.block_time());
                     attempts.push(async move {
-                        (place, bytes, deadline::until(deadline, conclude(pending, valid)).await)
+                        let attempt = conclude(pending, valid, pause);
+                        (place, bytes, deadline::until(deadline, attempt).await)
                     });
                 }
             }
@@ -295,7 +237,7 @@ impl Client {
                 Some(Paid::Conflict(record))
                     if tally.is_claimed_by(
                         place,
-                        &Sent { reference: payments.list[place].reference, record },
+                        &Sent { reference: payments[place].reference(), record },
                     ) =>
                 {
                     claimed.push(place);
@@ -339,13 +281,15 @@ impl Tally<'_> {
         }
         match ending {
             Ending::Committed(receipt) => Some(self.own(place, Record::of(&receipt))),
-            Ending::Rival { receipt, .. } if self.payments.list[place].is_hold_of(&receipt) => {
+            Ending::Rival { receipt, .. }
+                if self.payments[place].is_made_by(&receipt.transfer.order) =>
+            {
                 Some(Paid::Before(Record::of(&receipt)))
             }
             Ending::Rival { receipt, valid } => {
                 let (used, created) =
                     (receipt.header.height, receipt.transfer.order.details.created);
-                let own = self.payments.list[place].details.created;
+                let own = self.payments[place].details.created;
                 let (first, last_valid) = (Record::of(&receipt), *valid.end());
                 // The chain takes a payment with another creation time once the rival's hold has lapsed.
                 let created = (created != own).then(|| Dating::of(created));
@@ -355,7 +299,7 @@ impl Tally<'_> {
                 })
             }
             Ending::Logged(sent) => {
-                Some(match (self.judge(place, &sent, None), &self.payments.list[place].action) {
+                Some(match (self.judge(place, &sent, None), &self.payments[place].action) {
                     // Only its receipt tells another hold from this one with another count of blocks.
                     (Paid::Conflict(first), Action::Hold { .. })
                         if first.outcome == Outcome::Held =>
@@ -373,7 +317,12 @@ impl Tally<'_> {
     }
 }
 
-async fn conclude(mut pending: Pending, valid: RangeInclusive<Height>) -> Ending {
+/// A hold that finds no room is signed again after any `pause`.
+async fn conclude(
+    mut pending: Pending,
+    valid: RangeInclusive<Height>,
+    pause: Option<Duration>,
+) -> Ending {
     match pending.answer().await {
         Answer::Committed(receipt) => Ending::Committed(receipt),
         Answer::Conflict(receipt) => Ending::Rival { receipt, valid },
@@ -388,67 +337,14 @@ async fn conclude(mut pending: Pending, valid: RangeInclusive<Height>) -> Ending
                 Ending::Outdated
             }
             Some(ErrorCode::TooOld) => Ending::Outdated,
+            Some(ErrorCode::NoRoomForHold) if let Some(pause) = pause => {
+                sleep(pause).await;
+                Ending::Outdated
+            }
             Some(ErrorCode::OutOfTurn | ErrorCode::AfterRetired | ErrorCode::Pruned) => {
                 Ending::OutOfTurn(error)
             }
             _ => Ending::Refused(error),
         },
-    }
-}
-
-impl Payment {
-    /// A payment with no memo, from a lasting account.
-    pub fn new(reference: Reference, action: Action) -> Self {
-        Self { reference, action, details: Details::NONE }
-    }
-
-    /// Orders whose members are `payments`, in bulks of up to `bulk_size`. `last_valid` must come
-    /// from [`Light::last_valid`] of a height up to which none of them had an outcome.
-    pub fn orders<'a>(
-        payments: impl IntoIterator<Item = &'a Self>,
-        sender: AccountId,
-        last_valid: Height,
-        bulk_size: usize,
-    ) -> Vec<Order> {
-        let singles: Vec<_> = payments.into_iter().map(|it| it.order(sender, last_valid)).collect();
-        let alike =
-            singles.chunk_by(|one, next| one.payment().is_some() && next.payment().is_some());
-        let join = |orders: &[Order]| {
-            let members: Vec<_> = orders.iter().filter_map(Order::payment).collect();
-            Order::bulk(sender, last_valid, &members).unwrap_or_else(|| orders[0].clone())
-        };
-        alike.flat_map(|orders| orders.chunks(bulk_size)).map(join).collect()
-    }
-
-    /// The atomic bulk whose members are `payments`. `None` if there are none.
-    ///
-    /// # Panics
-    /// Unless each is a `Pay` or an `Accept`.
-    pub fn atomic_order<'a>(
-        payments: impl IntoIterator<Item = &'a Self>,
-        sender: AccountId,
-        last_valid: Height,
-    ) -> Option<Order> {
-        let step = |it: &Self| it.order(sender, last_valid).step().expect("each is a leg");
-        Order::atomic(sender, last_valid, &Vec::from_iter(payments.into_iter().map(step)))
-    }
-
-    /// Whether `receipt` is of this hold, but for its count of blocks. People give a hold a time, so
-    /// that count changes with the block time.
-    fn is_hold_of(&self, receipt: &Receipt) -> bool {
-        let Order { mut action, details, .. } = receipt.transfer.order.clone();
-        let (Action::Hold { blocks, .. }, Action::Hold { blocks: own, .. }) =
-            (&mut action, &self.action)
-        else {
-            return false;
-        };
-        *blocks = *own;
-        (&action, &details) == (&self.action, &self.details)
-    }
-
-    /// The order that makes this payment alone.
-    pub fn order(&self, sender: AccountId, last_valid: Height) -> Order {
-        let Self { reference, action, details } = self.clone();
-        Order { details, ..Order::new(sender, reference, last_valid, action) }
     }
 }

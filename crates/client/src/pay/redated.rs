@@ -21,8 +21,11 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 impl Payment {
     fn can_be_paid_again(&self) -> bool {
-        matches!(self.action, Action::Pay { .. } | Action::Hold { terms: None, .. })
-            && !is_of_terms(self.reference)
+        let pays = match &self.action {
+            Action::Message(message) => message.purpose.amount().is_some(),
+            action => matches!(action, Action::Pay { .. } | Action::Hold { terms: None, .. }),
+        };
+        pays && !self.name.is_drawn() && !is_of_terms(self.reference())
     }
 }
 
@@ -37,7 +40,7 @@ impl Tally<'_> {
     pub async fn refuse_redated(&mut self, on_result: &mut impl FnMut(usize, &Paid)) -> Result<()> {
         // The chain refuses a reference that was used lately, but not another spelling of it.
         let has_bic = |text: &ReferenceText| text.transaction().is_some_and(|it| it.has_bic());
-        let has_others = self.payments.texts.iter().any(|it| has_bic(&it.0));
+        let has_others = self.payments.iter().filter_map(|it| it.name.text()).any(has_bic);
         let currency = if has_others { Currency::present() } else { Currency::Recent };
         let doubtful = self.doubtful(self.open_places().collect(), currency).await?;
         if doubtful.places.is_empty() {
@@ -65,13 +68,13 @@ impl Tally<'_> {
     }
 
     async fn doubtful(&self, mut places: Vec<usize>, currency: Currency) -> Result<Doubtful> {
-        let list = self.payments.list;
-        places.retain(|&it| self.is_dated() && !self.is_drawn && list[it].can_be_paid_again());
+        let list = self.payments;
+        places.retain(|&it| self.is_dated() && list[it].can_be_paid_again());
         if places.is_empty() {
             return Ok(Doubtful { places, gap: None });
         }
-        let former = self.payments.former.iter().map(|&(it, place)| (it, place as usize));
-        let mut spellings = Vec::from_iter(places.iter().map(|&it| (list[it].reference, it)));
+        let former = self.former.iter().map(|&(it, place)| (it, place as usize));
+        let mut spellings = Vec::from_iter(places.iter().map(|&it| (list[it].reference(), it)));
         spellings.extend(former.filter(|(_, place)| places.binary_search(place).is_ok()));
         let names = Vec::from_iter(spellings.iter().map(|&(it, place)| (it, self.created(place))));
         match self.light.used_names(self.sender).uses(&names, currency).await {
@@ -97,15 +100,15 @@ impl Tally<'_> {
         Doubtful { mut places, gap }: Doubtful,
         on_result: &mut impl FnMut(usize, &Paid),
     ) {
-        let (light, sender, list) = (self.light, self.sender, self.payments.list);
+        let (light, sender, list) = (self.light, self.sender, self.payments);
         places.retain(|&place| self.is_open(place));
         let named = places.iter().take(if gap.is_none() { NAMED } else { 0 });
-        let ask = |&place: &usize| timeout(PATIENCE, light.holder(sender, list[place].reference));
+        let ask = |&place: &usize| timeout(PATIENCE, light.holder(sender, list[place].reference()));
         let mut firsts = join_all(Vec::from_iter(named.map(ask))).await.into_iter();
         for place in places {
             let first = firsts.next().and_then(|it| it.ok()?.ok()?);
             let created = first.map(|it| Dating::of(it.transfer.order.details.created));
-            let redated = Error::Redated { reference: list[place].reference, created };
+            let redated = Error::Redated { reference: list[place].reference(), created };
             self.note(place, Paid::Refused(gap.clone().unwrap_or(redated)), on_result);
         }
     }

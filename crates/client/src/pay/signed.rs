@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use super::flow::Flow;
 use super::tally::Tally;
 use super::turn::Turn;
-use super::{Attempts, Ending, Paid, Payment, Payments, conclude};
+use super::{Attempts, Ending, Paid, Payment, conclude};
 use crate::fate::Proof;
 use crate::{Client, Error, Light, Point, Record, Result, Search};
 
@@ -29,17 +29,20 @@ impl Light {
     pub async fn known_attempts(
         &self,
         sender: AccountId,
-        payments: Payments<'_>,
+        payments: &[Payment],
+        search: &Search,
     ) -> Result<Attempts> {
-        let (mut tally, to) =
-            (Tally::new(self, sender, payments), self.end_of_search(Height::GENESIS).await?);
+        let (mut tally, to) = (
+            Tally::of_list(self, sender, payments, search),
+            self.end_of_search(Height::GENESIS).await?,
+        );
         tally.search_signed(to, Proof::IfCheap, &mut |_, _| ()).await?;
         Box::pin(tally.refuse_redated(&mut |_, _| ())).await?;
         Ok(Attempts { fates: tally.fates(), through: to })
     }
 }
 
-/// One run of [`Client::pay_signed`].
+/// One run of [`Together::Signed`](super::Together::Signed).
 struct Submission<'a, F> {
     client: &'a Client,
     tally: Tally<'a>,
@@ -49,13 +52,12 @@ struct Submission<'a, F> {
 }
 
 impl Client {
-    /// As [`Self::pay_all`], for payments that were signed elsewhere: `transfers` has them as its
-    /// members, in order. One that expires is refused, since it cannot be signed again here. Long
-    /// orders go one after the other. A bulk that would repeat an earlier payment is not sent.
-    pub async fn pay_signed(
+    /// Long orders go one after the other.
+    pub(super) async fn pay_signed(
         &self,
         transfers: Vec<Transfer>,
-        payments: Payments<'_>,
+        payments: &[Payment],
+        search: Option<&Search>,
         on_result: impl FnMut(usize, &Paid),
     ) -> Result<Vec<Paid>> {
         let Some(Transfer { order: first, .. }) = transfers.first() else { return Ok(Vec::new()) };
@@ -66,19 +68,18 @@ impl Client {
         // A program in Python that sends a single transfer takes only this turn.
         let _turn = Turn::take(light, first.member(0).id().to_string()).await;
         let life = Search::since(first.id().first_valid(window).max(Height(1)));
-        let drafted = payments.search.and_then(|search| search.after).map(|point| point.height);
+        let drafted = search.and_then(|search| search.after).map(|point| point.height);
         let drafted = drafted.unwrap_or(life.since.back(1));
-        let searched = Payments { search: payments.search.or(Some(&life)), ..payments };
         let (tally, start) = (
-            Tally::new(light, first.sender, searched),
+            Tally::of_list(light, first.sender, payments, search.unwrap_or(&life)),
             light.end_of_search(Height::GENESIS).await?,
         );
         let mut run = Submission { client: self, tally, on_result, start };
         // A change of keys cannot be repeated, since it ends the keys that signed it.
         let is_rekey =
             |it: &Payment| matches!(it.action, Action::Rekey { .. } | Action::Claim { .. });
-        let is_direct = payments.search.is_none_or(|search| search.wallet.is_some());
-        let mut is_searched = is_direct && payments.list.iter().all(is_rekey);
+        let is_direct = search.is_none_or(|search| search.wallet.is_some());
+        let mut is_searched = is_direct && payments.iter().all(is_rekey);
         if !is_searched {
             run.tally.search_signed(start, Proof::IfCheap, &mut run.on_result).await?;
             Box::pin(run.tally.refuse_redated(&mut run.on_result)).await?;
@@ -204,7 +205,8 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
         places.clone().for_each(|place| self.tally.note_sending(place, last_valid));
         self.tally.keeper().into_iter().for_each(|it| it.note_sending(&transfer.order));
         let attempt = |(place, pending)| {
-            conclude(pending, first..=last_valid).map(move |ending| (place, last_valid, ending))
+            conclude(pending, first..=last_valid, None)
+                .map(move |ending| (place, last_valid, ending))
         };
         places.zip(self.client.submit_bulk(transfer, None)).map(attempt).collect()
     }

@@ -7,33 +7,46 @@ use itertools::Itertools;
 use keyturn_chain::{Height, Reference};
 use tokio::time::{Duration, Instant, timeout};
 
-use super::Paid;
 use super::tally::Tally;
+use super::{Paid, Payment};
 use crate::fate::{Inquiry, Proof, Sought};
 use crate::log::Awaited;
 use crate::past::Currency;
 use crate::record::Sent;
-use crate::{Dating, Error, ReferenceText, Result};
+use crate::{Dating, Error, Light, ReferenceText, Result};
 
 /// If no block comes in this time beside two block times, the chain may have halted.
 const HALT: Duration = Duration::from_secs(1);
 
 /// Other spellings of payments' names that the log may have, each with its payment's place.
-#[derive(Default)]
 pub(super) struct Logged {
     /// Those that an earlier release can pay under at any moment.
     pub live: Vec<(Reference, u32)>,
-    /// When the last of the payments with such spellings was asked for.
-    pub asked: Option<Instant>,
+    /// An order under one of those is found if it had its outcome by this time.
+    pub asked: Instant,
     /// Those in quotes, which no release pays under from protocol version 6 on.
     pub quoted: Vec<(Reference, u32)>,
 }
 
-impl Tally<'_> {
-    /// The text that names the payment at `place`, if that has other spellings than its quotes.
-    pub fn text(&self, place: usize) -> Option<&ReferenceText> {
-        let texts = self.payments.texts;
-        texts.binary_search_by_key(&(place as u32), |it| it.1).ok().map(|at| &texts[at].0)
+impl Logged {
+    /// Those of `payments`, the last of which was `asked` for then.
+    pub fn of(light: &Light, payments: &[Payment], asked: Instant) -> Self {
+        let (mut live, mut quoted) = (Vec::new(), Vec::new());
+        for (Payment { name, .. }, place) in payments.iter().zip(0..) {
+            live.extend(name.live_spellings().into_iter().map(|it| (it, place)));
+            quoted.extend(name.any_text().and_then(|it| light.quoted(it)).map(|it| (it, place)));
+        }
+        Self { live, asked, quoted }
+    }
+}
+
+impl<'a> Tally<'a> {
+    fn text(&self, place: usize) -> Option<&'a ReferenceText> {
+        self.payments[place].name.text()
+    }
+
+    fn open_texts(&self) -> impl Iterator<Item = (usize, &'a ReferenceText)> {
+        self.open_places().filter_map(|place| Some((place, self.text(place)?)))
     }
 
     /// Finds the open payments that were made under a former spelling. Sending one finds only its own
@@ -42,7 +55,7 @@ impl Tally<'_> {
         if !self.state.as_ref().is_some_and(|state| state.has_logged()) {
             return Ok(());
         }
-        self.ask_log_for(self.payments.former, Awaited::All, on_result).await?;
+        self.ask_log_for(&self.former.clone(), Awaited::All, on_result).await?;
         self.look_up_namesakes(on_result).await
     }
 
@@ -58,8 +71,9 @@ impl Tally<'_> {
     }
 
     fn namesakes(&self) -> Vec<(Reference, u32)> {
-        let open = self.payments.texts.iter().filter(|it| self.is_open(it.1 as usize));
-        open.filter_map(|(text, place)| Some((text.namesake()?, *place))).collect()
+        self.open_texts()
+            .filter_map(|(place, text)| Some((text.namesake()?, place as u32)))
+            .collect()
     }
 
     async fn meet_namesakes(
@@ -77,14 +91,14 @@ impl Tally<'_> {
             else {
                 continue;
             };
-            let guess = self.payments.list[place].order(self.sender, Height::GENESIS);
+            let guess = self.payments[place].order(self.sender, Height::GENESIS);
             let paid = match self.light.is_transaction(sent, Some(guess)).await {
                 Ok(false) => continue,
                 Ok(true) => self.judge(place, sent, None),
                 Err(error) => Paid::Refused(error),
             };
             // An earlier release may have paid both, and this payment's own outcome comes first.
-            let own = vec![self.payments.list[place].reference];
+            let own = vec![self.payments[place].reference()];
             let own = self.logged(own, Awaited::All).await?;
             self.judge_all(own, on_result).await?;
             if self.is_open(place) {
@@ -109,14 +123,14 @@ impl Tally<'_> {
         let Some(state) = self.state.as_ref().filter(|_| is_any) else { return Ok(()) };
         let currency = match self.light.end_of_quoted_orders() {
             Some(end) if live.is_empty() && namesakes.is_empty() => Currency::Through(end),
-            Some(_) => asked.map_or_else(Currency::present, Currency::At),
+            Some(_) => Currency::At(*asked),
             None => Currency::present(),
         };
         let references = Vec::from_iter(sought.iter().chain(&namesakes).map(|it| it.0));
         let index = self.light.index_of(state);
         // A halted node denies nothing, but still proves the outcome of a repeat.
         let places = sought.iter().chain(&namesakes).map(|it| it.1 as usize).sorted().dedup();
-        let own = Vec::from_iter(places.map(|place| self.payments.list[place].reference));
+        let own = Vec::from_iter(places.map(|place| self.payments[place].reference()));
         let (light, height) = (self.light, self.light.height());
         let mut read = pin!(index.lasting_among(&references, currency));
         let mut used = timeout(HALT + 2 * light.block_time(), &mut read).await.ok();
@@ -176,7 +190,7 @@ impl Tally<'_> {
         found.retain(|it| !it.is_claim(self.sender));
         // Another payment under a former spelling must not hide this one's own outcome.
         let places = found.iter().flat_map(|sent| self.wanted.places(sent.reference));
-        let own = places.map(|place| self.payments.list[place].reference).collect();
+        let own = places.map(|place| self.payments[place].reference()).collect();
         found.extend(self.logged(own, Awaited::All).await?);
         self.judge_all(found, on_result).await
     }
@@ -210,7 +224,8 @@ impl Tally<'_> {
 
     /// Whether `sent` is the claim of a transaction that the text of the payment at `place` names.
     pub fn is_claimed_by(&self, place: usize, sent: &Sent) -> bool {
-        sent.is_claim(self.sender) && self.text(place).is_some_and(|it| it.transaction().is_some())
+        sent.is_claim(self.sender)
+            && self.text(place).is_some_and(|it| it.is_special() && it.transaction().is_some())
     }
 
     /// Ends each open payment whose text may make no new one. It is looked up first, since refusing one
@@ -219,9 +234,8 @@ impl Tally<'_> {
         &mut self,
         on_result: &mut impl FnMut(usize, &Paid),
     ) -> Result<()> {
-        let open = self.payments.texts.iter().filter(|it| self.is_open(it.1 as usize));
         let right =
-            open.filter_map(|(text, place)| Some((*place as usize, text.right_spelling()?)));
+            self.open_texts().filter_map(|(place, text)| Some((place, text.right_spelling()?)));
         let misspelt = Vec::from_iter(right);
         if misspelt.is_empty() {
             return Ok(());
@@ -236,7 +250,7 @@ impl Tally<'_> {
         if let Some(state) = &self.state {
             let sought = misspelt.iter().map(|&(place, _)| Sought {
                 place,
-                reference: self.payments.list[place].reference,
+                reference: self.payments[place].reference(),
                 dating: Dating::of(self.created(place)),
             });
             let inquiry = Inquiry::new(self.light, state, &self.wanted, sought.collect());
@@ -245,7 +259,7 @@ impl Tally<'_> {
         }
         for (place, right) in misspelt {
             if self.is_open(place) {
-                let given = self.payments.list[place].reference;
+                let given = self.payments[place].reference();
                 self.note(place, Paid::Refused(Error::Misspelt { given, right }), on_result);
             }
         }

@@ -14,9 +14,10 @@ use keyturn_chain::{
     AccountId, Action, Checkpoint, Header, Height, Life, Order, Outcome, Reference,
 };
 use keyturn_crypto::Hash;
+use rayon::prelude::*;
 use tokio::time::Instant;
 
-use super::{Drawn, Paid, Payments};
+use super::{Paid, Payment};
 use crate::fate::Proof;
 use crate::log::Sender;
 use crate::past::kept::{Keeper, afters};
@@ -24,8 +25,8 @@ use crate::past::{Extent, Sieve, Wanted};
 use crate::record::Sent;
 use crate::{Absence, Error, Fate, Light, Record, Result, Search};
 
-/// As in [`Client::pay_rest`](crate::Client::pay_rest).
-pub(super) type Columns<'a> = &'a (dyn Fn(HashSet<Reference>) -> Vec<(Reference, u32)> + Sync);
+/// Between the columns of this many payments, an interrupt or a timeout is noticed.
+const COLUMNS_AT_ONCE: usize = 1 << 14;
 
 /// What is known of each payment.
 pub(super) struct Tally<'a> {
@@ -33,14 +34,13 @@ pub(super) struct Tally<'a> {
     pub sender: AccountId,
     /// The sender as last proved. `None` before protocol version 5.
     pub state: Option<Sender>,
-    pub payments: Payments<'a>,
+    pub payments: &'a [Payment],
+    pub search: &'a Search,
+    /// Other references that a payment may have been made under, each with its place.
+    pub former: Vec<(Reference, u32)>,
     pub wanted: Wanted,
-    /// By place, the time in milliseconds by which a payment must settle. It may be empty.
-    pub deadlines: &'a [Option<u64>],
-    /// By place, whether it is a transaction, which only its own reference can give an outcome. It may be empty.
-    pub transactions: &'a [bool],
-    /// `None` once release 0.1 can make no further order.
-    columns: Option<Columns<'a>>,
+    /// The account's references that the payments' columns have been compared with. `None` if none need be.
+    compared: Option<HashSet<Reference>>,
     pub results: Vec<Option<Paid>>,
     past: Past,
     keeper: Option<Keeper<'a>>,
@@ -50,8 +50,6 @@ pub(super) struct Tally<'a> {
     pub is_looked_up: bool,
     /// Whether the caller has checked the payments against the sender's kind.
     pub is_fit: bool,
-    /// Whether the references have just been drawn.
-    pub is_drawn: bool,
     pub grouping: Grouping,
     /// Whether the payments are of several callers, so that one must not fail the others.
     pub is_shared: bool,
@@ -97,25 +95,44 @@ enum Past {
 }
 
 impl<'a> Tally<'a> {
-    pub fn new(light: &'a Light, sender: AccountId, payments: Payments<'a>) -> Self {
-        let own = payments.list.iter().map(|payment| payment.reference).zip(0..);
-        let count = payments.list.len();
+    /// For payments that are looked for under all their former spellings.
+    pub fn of_list(
+        light: &'a Light,
+        sender: AccountId,
+        payments: &'a [Payment],
+        search: &'a Search,
+    ) -> Self {
+        let each = payments.iter().zip(0..);
+        let former = each.flat_map(|(it, at)| it.name.former().into_iter().map(move |it| (it, at)));
+        let has_texts = payments.iter().any(|it| it.name.text().is_some());
+        Self {
+            compared: (has_texts && light.may_have_columns()).then(HashSet::new),
+            ..Self::new(light, sender, (payments, former.collect()), search)
+        }
+    }
+
+    pub fn new(
+        light: &'a Light,
+        sender: AccountId,
+        (payments, former): (&'a [Payment], Vec<(Reference, u32)>),
+        search: &'a Search,
+    ) -> Self {
+        let (own, count) = (payments.iter().map(Payment::reference).zip(0..), payments.len());
         Self {
             light,
             sender,
             state: None,
             payments,
-            wanted: Wanted::new(own.chain(payments.former.iter().copied())),
-            deadlines: &[],
-            transactions: &[],
-            columns: None,
+            search,
+            wanted: Wanted::new(own.chain(former.iter().copied())),
+            former,
+            compared: None,
             results: vec![None; count],
             past: Past::Unread,
             keeper: None,
             unlogged: HashMap::new(),
             is_looked_up: false,
             is_fit: false,
-            is_drawn: false,
             grouping: Grouping::Bulks,
             is_shared: false,
             was_sent: vec![false; count],
@@ -125,13 +142,8 @@ impl<'a> Tally<'a> {
         }
     }
 
-    pub fn with_columns(mut self, columns: Columns<'a>) -> Self {
-        self.columns = Some(columns);
-        self
-    }
-
     fn wallet(&self) -> Option<&'a Path> {
-        self.payments.search?.wallet.as_deref()
+        self.search.wallet.as_deref()
     }
 
     /// What keeps the sender's record. From protocol version 5 none is needed.
@@ -159,7 +171,7 @@ impl<'a> Tally<'a> {
     }
 
     pub fn created(&self, place: usize) -> Option<u64> {
-        self.payments.list[place].details.created
+        self.payments[place].details.created
     }
 
     /// The proof that the payment at `place` is in nothing that was searched.
@@ -202,7 +214,7 @@ impl<'a> Tally<'a> {
 
     /// The references of the payments that have no outcome.
     pub fn open_references(&self) -> impl Iterator<Item = Reference> {
-        self.open_places().map(|place| self.payments.list[place].reference)
+        self.open_places().map(|place| self.payments[place].reference())
     }
 
     pub fn note_sending(&mut self, place: usize, last_valid: Height) {
@@ -219,8 +231,7 @@ impl<'a> Tally<'a> {
     }
 
     /// A reference that has just been drawn needs no search.
-    pub async fn skip_search(&mut self, _: Drawn, through: Height) -> Result<Unused> {
-        self.is_drawn = true;
+    pub async fn skip_search(&mut self, through: Height) -> Result<Unused> {
         self.learn_state().await?;
         self.require_fit().await?;
         Ok(Unused { through })
@@ -241,7 +252,7 @@ impl<'a> Tally<'a> {
         on_result: &mut impl FnMut(usize, &Paid),
     ) -> Result<Unused> {
         let light = self.light;
-        let since = self.payments.search.map(|search| search.since).unwrap_or_default();
+        let since = self.search.since;
         let mut through = match height.filter(|height| since <= height.next()) {
             Some(height) => height,
             None => light.end_of_search(since).await?,
@@ -325,7 +336,7 @@ impl<'a> Tally<'a> {
         to: Height,
         on_result: &mut impl FnMut(usize, &Paid),
     ) -> Result<Past> {
-        let Search { since, after, .. } = self.payments.search.cloned().unwrap_or_default();
+        let Search { since, after, .. } = *self.search;
         match self.search(Extent::Whole(self.wallet()), to, on_result).await {
             Err(error) if error.is_pruned() && (since > Height::GENESIS || after.is_some()) => {}
             searched => return searched.map(|()| Past::Whole(to)),
@@ -349,13 +360,35 @@ impl<'a> Tally<'a> {
         to: Height,
         on_result: &mut impl FnMut(usize, &Paid),
     ) -> Result<()> {
-        if let Some(columns) = self.columns {
-            self.wanted.extend(columns(self.light.early_references_in(self.sender, extent).await?));
-            self.columns.take_if(|_| to >= self.light.end_of_early_orders());
+        if let Some(mut compared) = self.compared.take() {
+            let early = self.light.early_references_in(self.sender, extent).await;
+            let mut used = early.inspect_err(|_| self.compared = Some(compared.clone()))?;
+            // A run's own orders would otherwise have every text hashed again.
+            let own = self.payments.iter().zip(&self.was_sent).filter(|(_, was_sent)| **was_sent);
+            own.for_each(|(payment, _)| _ = used.remove(&payment.reference()));
+            used.retain(|&reference| compared.insert(reference));
+            self.want_columns_among(&used).await;
+            self.compared = (to < self.light.end_of_early_orders()).then_some(compared);
         }
         let found =
             self.light.search(self.sender, self.state.as_ref(), &self.wanted, extent, to).await?;
         self.judge_all(found, on_result).await
+    }
+
+    /// A text has hundreds of spellings with the spaces of a column, so only those that are `used` are kept
+    /// (journal/bugs/results-dropped-a-padding.md).
+    async fn want_columns_among(&mut self, used: &HashSet<Reference>) {
+        let (open, payments) = (Vec::from_iter(self.open_places()), self.payments);
+        let mut found = Vec::new();
+        for some in open.chunks(COLUMNS_AT_ONCE).take_while(|_| !used.is_empty()) {
+            found.par_extend(some.par_iter().flat_map_iter(|&place| {
+                let columns =
+                    payments[place].name.text().into_iter().flat_map(|it| it.in_columns());
+                columns.filter(|it| used.contains(it)).map(move |it| (it, place as u32))
+            }));
+            tokio::task::yield_now().await;
+        }
+        self.wanted.extend(found);
     }
 
     pub async fn judge_all(
@@ -369,11 +402,11 @@ impl<'a> Tally<'a> {
         let mut found: Vec<_> = found.into_iter().flat_map(places).collect();
         found.sort_unstable_by_key(|&(place, sent)| (place, sent.record.height, sent.record.id));
         let claims = found.extract_if(.., |(place, sent)| {
-            let is_own = sent.reference == self.payments.list[*place].reference;
+            let is_own = sent.reference == self.payments[*place].reference();
             if is_own { self.is_claimed_by(*place, sent) } else { sent.is_claim(self.sender) }
         });
         let is_own =
-            |(place, sent): &(usize, Sent)| sent.reference == self.payments.list[*place].reference;
+            |(place, sent): &(usize, Sent)| sent.reference == self.payments[*place].reference();
         let claimed = Vec::from_iter(claims.filter(is_own).map(|it| it.0));
         // An id covers a long order's `after`, which all of one sender's share in a block.
         let (mut afters, mut kept_after) = (HashMap::new(), None);
@@ -404,18 +437,20 @@ impl<'a> Tally<'a> {
                     paid = self.judge(place, sent, after.clone());
                     afters.insert(record.height, after);
                 }
-                let payment = &self.payments.list[place];
+                let payment = &self.payments[place];
                 if let (Paid::Conflict(_), Action::Hold { .. }) = (&paid, &payment.action) {
                     paid = match self.light.receipt_of(record).await {
-                        Ok(receipt) if payment.is_hold_of(&receipt) => Paid::Before(*record),
+                        Ok(receipt) if payment.is_made_by(&receipt.transfer.order) => {
+                            Paid::Before(*record)
+                        }
                         Err(error) if record.outcome == Outcome::Held => Paid::Refused(error),
                         _ => paid,
                     };
                 }
-                let is_former = sent.reference != self.payments.list[place].reference;
+                let is_former = sent.reference != self.payments[place].reference();
                 if is_former {
                     self.under_former.insert(place);
-                    if self.transactions.get(place) == Some(&true) {
+                    if payment.name.as_transaction().is_some() {
                         paid = Paid::Refused(Error::Respelt {
                             reference: sent.reference,
                             first: *record,
@@ -434,7 +469,7 @@ impl<'a> Tally<'a> {
 
     /// The hashes that a long order with `last_valid` is known here to have followed.
     fn kept_afters(&self, last_valid: Height) -> impl Iterator<Item = Hash> {
-        let drafted = self.payments.search.and_then(|search| search.after).map(|it| it.hash);
+        let drafted = self.search.after.map(|it| it.hash);
         let records = self.light.record_dirs(self.sender, self.wallet()).into_iter();
         drafted.into_iter().chain(records.flat_map(move |it| afters(&it, last_valid)))
     }
@@ -446,10 +481,10 @@ impl<'a> Tally<'a> {
         &Sent { reference, record }: &Sent,
         after: Option<Arc<Hash>>,
     ) -> Paid {
-        let own = self.payments.list[place].order(self.sender, record.id.last_valid());
         let life = if record.id.is_long() { Life::Long } else { Life::Window };
-        match (Order { reference, life: after.map_or(life, Life::After), ..own }).id() == record.id
-        {
+        let life = after.map_or(life, Life::After);
+        let mut forms = self.payments[place].forms(self.sender, record.id.last_valid());
+        match forms.any(|own| Order { reference, life: life.clone(), ..own }.id() == record.id) {
             true => self.own(place, record),
             false => Paid::Conflict(record),
         }

@@ -133,7 +133,8 @@ impl Pending {
     /// The receipt of the hold that `proof` shows, if this is another hold and any node has that. Only
     /// it tells whether they differ in more than their count of blocks.
     pub(crate) async fn rival_hold(&self, proof: &LogProof) -> Option<Box<Receipt>> {
-        let (order, first) = (&self.submitted.transfer.order, Sent::logged(&proof.entry).record);
+        let (order, first) =
+            (&self.submitted.transfer.order.member(self.member), Sent::logged(&proof.entry).record);
         let are_holds =
             matches!(order.action, Action::Hold { .. }) && first.outcome == Outcome::Held;
         if !are_holds || proof.entry.is_of(order) {

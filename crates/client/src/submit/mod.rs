@@ -22,8 +22,7 @@ pub use self::answer::{Answer, Pending};
 use self::heard::Heard;
 use self::request::Request;
 use crate::failover::{Failover, Failure, Output, Reach, Size};
-use crate::pay::Tellers;
-use crate::{Error, Light, Payer, Teller};
+use crate::{Error, Light};
 
 /// How often reads learn what submission has seen of the nodes.
 const SHARING_PERIOD: Duration = Duration::from_millis(100);
@@ -40,7 +39,6 @@ const BUSY_BLOCKS: u32 = 16;
 #[derive(Debug, Clone)]
 pub struct Client {
     driver: Arc<Driver>,
-    tellers: Arc<Tellers>,
     _tasks: Arc<JoinSet<()>>,
 }
 
@@ -106,10 +104,6 @@ impl Client {
         self.driver.failover.lock().insure_transfers();
     }
 
-    pub(crate) fn teller_of(&self, payer: &Payer) -> Teller {
-        self.tellers.of(self, payer)
-    }
-
     /// Starts its tasks on the current Tokio runtime.
     pub fn start(light: Light) -> Self {
         Self::launch(light, Streams::AtOnce)
@@ -151,7 +145,7 @@ impl Client {
             }
             feed::run(&own).await;
         });
-        Self { driver, tellers: Arc::default(), _tasks: tasks.into() }
+        Self { driver, _tasks: tasks.into() }
     }
 
     pub fn light(&self) -> &Light {

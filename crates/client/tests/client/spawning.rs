@@ -1,9 +1,9 @@
 //! A server calls the client inside `tokio::spawn`. The compiler is the test: nothing here runs.
 #![expect(dead_code)]
 
-use keyturn_chain::{AccountId, Action, Header, Height, Reference, Subject, Transfer, TransferId};
+use keyturn_chain::{AccountId, Header, Height, Reference, Subject, Transfer, TransferId};
 use keyturn_client::{
-    Client, Drawn, Light, Node, Payment, Payments, Record, Result, Search, Wallet,
+    Client, Light, Node, PayOptions, Payment, Record, Result, Search, Teller, Wallet,
     require_unreplaced,
 };
 
@@ -62,23 +62,12 @@ fn looking_up(
     });
 }
 
-fn paying_one(light: Light, wallet: Wallet, payment: Payment, drawn: Drawn, action: Action) {
+fn paying(client: Client, wallet: Wallet, list: Vec<Payment>, signed: Transfer) {
     spawn(async move {
-        wallet.next_payment(&light).await?.send(payment, &[], None).await?;
-        wallet.next_payment(&light).await?.send_new(drawn, action).await.map(drop)
-    });
-}
-
-fn paying_many(client: Client, wallet: Wallet, list: Vec<Payment>, signed: Transfer) {
-    spawn(async move {
-        let (payer, search) = (wallet.payer(client.light()).await?, wallet.search(Height(1)));
-        let payments = Payments { list: &list, former: &[], texts: &[], search: Some(&search) };
         client.height().await;
-        client.light().earlier_attempts(wallet.id, payments).await?;
-        client.pay(&payer, &list, None, |_| ()).await?;
-        client.pay_all(&payer, payments, |_, _| ()).await?;
-        client.submit(signed.clone(), None).answer().await;
-        client.pay_signed(vec![signed], payments, |_, _| ()).await.map(drop)
+        client.light().earlier_attempts(wallet.id, &list, &wallet.search(Height(1))).await?;
+        client.submit(signed, None).answer().await;
+        Teller::open(&client, wallet).await?.pay(&list, PayOptions::default()).await.map(drop)
     });
 }
 

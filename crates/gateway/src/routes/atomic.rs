@@ -6,7 +6,7 @@ use std::time::Instant;
 use axum::Json;
 use axum::extract::State;
 use keyturn_api::ErrorCode;
-use keyturn_client::{Error, Paid, Payment, Record};
+use keyturn_client::{Error, Paid, Payment, Record, Together};
 use keyturn_payments::{Found, find};
 use keyturn_serve::extract::Payload;
 
@@ -32,8 +32,7 @@ pub async fn pay_atomically(
     requests.iter().try_for_each(|it| app.require_not_ahead(it.created))?;
     app.readiness.require_running()?;
     let list = Vec::from_iter(requests.iter().map(PaymentRequest::payment));
-    let texts = Vec::from_iter(requests.iter().map(|it| &it.reference.0));
-    let paid = app.pay_list(&list, app.teller().pay_atomically_as(&list, &texts)).await?;
+    let paid = app.pay_list(&list).await?;
     app.queued_read(app.answer_list(&requests, paid)).await.map(Json)
 }
 
@@ -56,20 +55,17 @@ fn is_for_another(cause: &Error) -> bool {
 
 impl App {
     /// Waits for an atomic bulk of `payments` within the limits of a read, and counts their results.
-    pub(super) async fn pay_list(
-        &self,
-        payments: &[Payment],
-        paying: impl Future<Output = keyturn_client::Result<Vec<Paid>>>,
-    ) -> Answer<Vec<Paid>> {
+    pub(super) async fn pay_list(&self, payments: &[Payment]) -> Answer<Vec<Paid>> {
         let _place = self.reads.try_acquire().map_err(|_| Refusal::busy("reads"))?;
         let start = Instant::now();
-        let paid = in_time(async { Ok(paying.await) }).await;
-        for (place, Payment { reference, action, .. }) in payments.iter().enumerate() {
+        let paid =
+            in_time(async { Ok(self.teller().pay(payments, Together::Whole.into()).await) }).await;
+        for (place, Payment { name, action, .. }) in payments.iter().enumerate() {
             let own = paid.as_ref().ok().map(|all| match all {
                 Ok(all) => all[place].clone(),
                 Err(error) => Paid::Refused(error.clone()),
             });
-            self.metrics.note_payment((*reference, action), own.as_ref(), start.elapsed());
+            self.metrics.note_payment((name.reference(), action), own.as_ref(), start.elapsed());
         }
         Ok(paid?.inspect_err(|error| self.readiness.note(error))?)
     }

@@ -113,10 +113,12 @@ impl App {
             let reference = pledge.reference;
             let paid = match end {
                 End::Accept => {
-                    self.pay((reference, &Action::Accept(pledge)), teller.accept(&hold)).await?
+                    self.wait_for((reference, &Action::Accept(pledge)), teller.accept(&hold))
+                        .await?
                 }
                 End::Decline => {
-                    self.pay((reference, &Action::Decline(pledge)), teller.decline(&hold)).await?
+                    self.wait_for((reference, &Action::Decline(pledge)), teller.decline(&hold))
+                        .await?
                 }
             };
             let record = match paid {

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::ZonedDateTime;
 use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_chain::{Action, LogProof, Reference};
-use keyturn_client::{Error, Paid, Record, Transaction};
+use keyturn_client::{Error, Name, Paid, Payment, Record};
 use keyturn_crypto::MemberSecret;
 use keyturn_iso20022::{Currency, Ending, Instruction, MAX_BYTES, Message, Proved, Scheme, Status};
 use keyturn_names::Claim;
@@ -81,7 +81,6 @@ struct Request {
 /// What all orders of one message share.
 #[derive(Clone, Copy)]
 struct Sending {
-    came: Instant,
     /// Whether the message has only one transaction.
     is_alone: bool,
 }
@@ -272,11 +271,11 @@ impl App {
         plan: &mut [Instruction],
         mut known: Vec<Option<Known>>,
     ) -> Answer<Vec<Known>> {
-        let sending = Sending { came: Instant::now(), is_alone: plan.len() == 1 };
+        let sending = Sending { is_alone: plan.len() == 1 };
         while known.contains(&None) {
             let open = plan.iter_mut().zip(&mut known).filter(|(_, known)| known.is_none());
             let (mut cancelled, mut paid): (Vec<_>, Vec<_>) =
-                open.partition(|(it, _)| it.claim.is_none() && it.action == Action::Cancel);
+                open.partition(|(it, _)| it.action == Action::Cancel);
             let ends = tokio::join!(
                 self.send_all(&mut paid, sending),
                 self.send_in_waves(&mut cancelled, sending)
@@ -304,50 +303,32 @@ impl App {
 
     /// Sends each one's next order. It stays open if it needs another after that.
     async fn send_all(&self, open: &mut [Open<'_>], sending: Sending) -> Answer<()> {
-        let sends = Vec::from_iter(
-            open.iter().map(|(instruction, _)| self.send(instruction, sending.came)),
-        );
-        let mut outrun = Vec::new();
+        let sends = Vec::from_iter(open.iter().map(|(instruction, _)| self.send(instruction)));
         for (paid, (instruction, known)) in join_all(sends).await.into_iter().zip(open) {
-            match (paid?, instruction.claim.take()) {
-                (Paid::Now(_) | Paid::Before(_), Some(_)) => {}
-                (Paid::Conflict(first), Some(claim)) => {
-                    outrun.push((instruction.reference, (claim.reference, first), known));
-                }
-                (Paid::Now(first) | Paid::Before(first) | Paid::Conflict(first), None) => {
+            match paid? {
+                Paid::Now(first) | Paid::Before(first) | Paid::Conflict(first) => {
                     **known = Some((instruction.reference, first));
                 }
-                (Paid::Refused(Error::Respelt { reference, first }), _) => {
+                Paid::Refused(Error::Respelt { reference, first }) => {
                     **known = Some((reference, first));
                 }
-                (Paid::Refused(Error::Late), _) => instruction.expire(),
-                (Paid::Refused(error @ Error::Redated { .. }), _) if sending.is_alone => {
+                Paid::Refused(Error::Late) => instruction.expire(),
+                Paid::Refused(error @ Error::Redated { .. }) if sending.is_alone => {
                     return Err(self.refusal(error));
                 }
                 // Other transactions may be on their way. The resend is refused before it sends any.
-                (Paid::Refused(Error::Redated { .. }), _) => return Err(Refusal::undecided()),
-                (Paid::Refused(error), _) => return Err(Refusal::from(error).after_sending()),
+                Paid::Refused(Error::Redated { .. }) => return Err(Refusal::undecided()),
+                Paid::Refused(error) => return Err(Refusal::from(error).after_sending()),
             }
-        }
-        // A payment under the spelling that it was to claim must not hide its own outcome.
-        let logged = self.logged(outrun.iter().map(|it| it.0).collect()).await?;
-        for (own, other, known) in outrun {
-            **known = Some(logged.get(&own).map_or(other, |&first| (own, first)));
         }
         Ok(())
     }
 
-    async fn send(&self, instruction: &Instruction, came: Instant) -> Answer<Paid> {
-        let (Instruction { text, spellings, action, details, .. }, teller) =
-            (instruction, self.teller());
-        if let Some(claim) = instruction.claim.clone() {
-            let order = (claim.reference, &Claim::action(teller.account()));
-            return self.pay(order, teller.claim(claim)).await;
-        }
-        let (order, memo) = ((instruction.reference, action), details.memo.clone());
-        let (action, deadline) = (action.clone(), instruction.deadline());
-        let transaction = Transaction { text, spellings, action, memo, deadline, came };
-        self.pay(order, teller.pay_transaction(transaction)).await
+    async fn send(&self, instruction: &Instruction) -> Answer<Paid> {
+        let Instruction { text, claim, spellings, action, details, .. } = instruction.clone();
+        let name = Name::transaction(text, claim.map(|it| it.reference), spellings);
+        let deadline = instruction.deadline();
+        self.pay(&Payment { details, deadline, ..Payment::new(name, action) }).await
     }
 
     async fn status(

@@ -93,7 +93,6 @@ impl App {
         memo: Memo,
     ) -> Answer<Json<PaymentAnswer>> {
         let details = Details { created: None, memo };
-        let payment = Payment { reference: text.reference(), action, details };
-        self.answer(&payment, self.teller().pay_as(payment.clone(), &text)).await
+        self.answer(&Payment { details, ..Payment::new(text, action) }).await
     }
 }

@@ -1,5 +1,6 @@
 //! Paying.
 
+use std::slice;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -7,7 +8,7 @@ use axum::Json;
 use axum::extract::State;
 use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_chain::{Action, Floor, Reference};
-use keyturn_client::{Error, Light, Paid, Payment, Record};
+use keyturn_client::{Error, Light, Paid, PayOptions, Payment, Record};
 use keyturn_names::Claim;
 use keyturn_payments::period::now_ms;
 use keyturn_serve::extract::Payload;
@@ -34,7 +35,7 @@ pub async fn pay(
         let (receiver, amount, blocks) = (request.to, request.amount, app.hold_blocks(time).await?);
         payment.action = Action::Hold { receiver, amount, blocks, terms: None };
     }
-    app.answer(&payment, app.teller().pay_as(payment.clone(), &request.reference.0)).await
+    app.answer(&payment).await
 }
 
 /// Nodes would refuse a later time for now, and the order could still take effect once it has come.
@@ -76,26 +77,21 @@ impl App {
         Refusal::from(error).with(|body| body.last_valid = body.last_valid.or(unsent))
     }
 
-    /// Answers with what `paying` makes of `payment`.
-    pub(super) async fn answer(
-        &self,
-        payment: &Payment,
-        paying: impl Future<Output = keyturn_client::Result<Paid>>,
-    ) -> Answer<Json<PaymentAnswer>> {
+    /// Makes `payment`, and answers with its outcome.
+    pub(super) async fn answer(&self, payment: &Payment) -> Answer<Json<PaymentAnswer>> {
         // A repeat can get the receipt of an earlier request's order, whose hold may have ended since.
         let start = async {
             let is_hold = matches!(payment.action, Action::Hold { .. });
             Ok(if is_hold { self.present.height(self.light()).await } else { None })
         };
-        let (paid, start) =
-            tokio::try_join!(self.pay((payment.reference, &payment.action), paying), start)?;
+        let (paid, start) = tokio::try_join!(self.pay(payment), start)?;
         let (record, earlier) = match paid {
             Paid::Now(record) if start.is_none_or(|start| record.height <= start) => {
                 (self.as_of(start, record).await?, false)
             }
             Paid::Now(record) => (record, false),
             Paid::Before(record) => (self.as_of(start, record).await?, true),
-            Paid::Conflict(other) => return Err(self.taken(other, payment.reference).await),
+            Paid::Conflict(other) => return Err(self.taken(other, payment.reference()).await),
             Paid::Refused(error) => return Err(self.refusal(error)),
         };
         Ok(Json(self.describe(payment, &record, earlier).await))
@@ -107,14 +103,22 @@ impl App {
         record: &Record,
         earlier: bool,
     ) -> PaymentAnswer {
-        let answer = PaymentAnswer::of(record, payment.reference)
+        let answer = PaymentAnswer::of(record, payment.reference())
             .ordering(&payment.action, &payment.details);
         let time = self.times.of(self.light(), answer.height).await;
         PaymentAnswer { earlier, time, ..answer }
     }
 
+    /// Makes `payment` within the time limit, and counts its result.
+    pub(super) async fn pay(&self, payment: &Payment) -> Answer<Paid> {
+        let paying = async {
+            Ok(self.teller().pay(slice::from_ref(payment), PayOptions::default()).await?.remove(0))
+        };
+        self.wait_for((payment.reference(), &payment.action), paying).await
+    }
+
     /// Waits for a teller's call within the time limit, and counts its result.
-    pub(super) async fn pay(
+    pub(super) async fn wait_for(
         &self,
         order: (Reference, &Action),
         paying: impl Future<Output = keyturn_client::Result<Paid>>,

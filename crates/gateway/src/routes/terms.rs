@@ -6,8 +6,8 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use keyturn_api::OutcomeKind;
-use keyturn_chain::{Details, Outcome, Reason};
-use keyturn_client::{Paid, Record};
+use keyturn_chain::{Outcome, Reason};
+use keyturn_client::{Paid, Payment, Record};
 use keyturn_payments::terms::{Part, Review, Terms};
 use keyturn_serve::extract::{Payload, Query};
 use serde::Deserialize;
@@ -77,8 +77,7 @@ pub async fn hold(
     let (number, part) = terms.hold_of(teller.account(), leg)?;
     let action = terms.hold(part, app.hold_blocks(Duration::from_secs(seconds)).await?);
     let reference = terms.hold_reference(number).reference();
-    let payment = keyturn_client::Payment { reference, action, details: Details::NONE };
-    app.answer(&payment, teller.pay(payment.clone())).await
+    app.answer(&Payment::new(reference, action)).await
 }
 
 /// Settles all legs of those terms in one order, or none. The account must be their settler.
@@ -98,10 +97,10 @@ pub async fn settle(
     app.readiness.require_running()?;
     let settlement = async { Ok(terms.settlement(app.light(), attempt.unwrap_or(1)).await?) };
     let legs = app.read(settlement).await?.payments;
-    let paid = app.pay_list(&legs, app.teller().pay_atomically(&legs)).await?;
+    let paid = app.pay_list(&legs).await?;
     // A conflict of one leg leaves the others with no outcome.
     let rival = paid.iter().zip(&legs).find_map(|(paid, leg)| match paid {
-        Paid::Conflict(other) => Some(conflict(other, leg.reference)),
+        Paid::Conflict(other) => Some(conflict(other, leg.reference())),
         _ => None,
     });
     if let Some(rival) = rival {

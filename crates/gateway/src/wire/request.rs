@@ -141,7 +141,7 @@ impl PaymentRequest {
     pub fn payment(&self) -> Payment {
         let pay = Action::Pay { receiver: self.to, amount: self.amount };
         let details = Details { created: self.created.map(|it| it.0), memo: self.memo.clone() };
-        Payment { details, ..Payment::new(self.reference.0.reference(), pay) }
+        Payment { details, ..Payment::new(self.reference.0.clone(), pay) }
     }
 }
 

@@ -4,7 +4,10 @@ use anyhow::Context;
 use futures_util::FutureExt;
 use keyturn_chain::{Action, Height, Order, Outcome, Reason, Subject};
 use keyturn_client::Error::TooOld;
-use keyturn_client::{Drawn, Light, Paid, Payment, Record, ReferenceText, Standing, Wallet};
+use keyturn_client::{
+    Client, Light, Name, Paid, PayOptions, Payment, Record, ReferenceText, Standing, Teller,
+    Together, Wallet,
+};
 use keyturn_payments::{Error, judge};
 use std::path::PathBuf;
 
@@ -58,23 +61,22 @@ impl Sending {
             let notes = unfinished.as_ref().filter(|_| named.is_none());
             // An outage must not hide the reference that finishes an earlier run.
             notes.map(Unfinished::require_none).transpose()?;
-            let (drawn, details) = (Drawn::random(), self.details.details());
-            let reference = named.map_or(drawn.reference(), ReferenceText::reference);
-            let next = sender.next_payment(&source.roots, &light).await?;
-            let payment = Payment { reference, action: action.clone(), details };
-            next.require_fit(&payment).await?;
+            let name = named.map_or_else(Name::drawn, |text| text.clone().into());
+            let (reference, details) = (name.reference(), self.details.details());
+            let payer = sender.payer(&source.roots, &light).await?;
+            let teller = Teller::of_payer(&Client::start_briefly(light.clone()), payer);
+            let payment = [Payment { details, ..Payment::new(name, action.clone()) }];
+            teller.require_fit(&payment).await?;
             let running = notes.map(|it| it.begin(reference)).transpose()?;
             in_doubt = Some(reference);
 
-            let order = payment.order(sender.id(&source.roots)?, Height::GENESIS);
-            let paid = match named {
-                Some(text) => next.send_as(payment, text).await,
-                None => {
-                    progress(format_args!("sending with --reference {reference}"));
-                    next.send_new_with(drawn, payment.action, payment.details).await
-                }
-            };
-            let paid = paid.map_err(Error::of_search)?;
+            let order = payment[0].order(teller.account(), Height::GENESIS);
+            if named.is_none() {
+                progress(format_args!("sending with --reference {reference}"));
+            }
+            let search = Some(&sender.search(Height::GENESIS)?);
+            let paid = teller.pay(&payment, PayOptions { search, ..Together::Alone.into() }).await;
+            let paid = paid.map_err(Error::of_search)?.remove(0);
             let is_finished = paid == Paid::Refused(TooOld)
                 || (named.is_some() && !matches!(paid, Paid::Refused(_)));
             let report = report_paid(&light, order, paid, out.as_ref()).await;

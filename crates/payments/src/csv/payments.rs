@@ -81,9 +81,9 @@ impl Reader {
             Ok(())
         })?;
         self.expected.check(&payroll)?;
-        for (row, place) in payroll.rows.iter().zip(0..) {
+        for (row, payment) in payroll.rows.iter().zip(&mut payroll.payments) {
             let spellings = row.reference.before_separators().filter(|it| !lines.contains_key(it));
-            payroll.former.extend(spellings.map(|it| (it, place)));
+            payment.name.add_spellings(spellings);
         }
         Ok(payroll)
     }

@@ -84,7 +84,7 @@ pub(crate) fn recall(file: &Path, network: Hash, run: &Run) -> Recalled {
     let mut rows = Kept::read(file, network, run.sender()).0;
     rows.retain(|payment, _| payment.0 == run.sender());
     let references: HashSet<_> = rows.keys().map(|payment| payment.1).collect();
-    if !run.payroll().payments.iter().any(|it| references.contains(&it.reference)) {
+    if !run.payroll().payments.iter().any(|it| references.contains(&it.reference())) {
         return Recalled::default();
     }
     let height = |[_, _, _, height, ..]: &Cells| height.parse().ok();

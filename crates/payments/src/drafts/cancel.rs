@@ -1,7 +1,7 @@
 //! Withdraws a draft, by orders that use up its references.
 
 use keyturn_chain::{Amount, Outcome, Reason, Transfer};
-use keyturn_client::{Client, Light, Paid, Record};
+use keyturn_client::{Light, Paid, Record};
 
 use super::document::{Document, Form, Line};
 use super::request::longest_life;
@@ -72,14 +72,10 @@ impl Document {
         light: &Light,
         payroll: &Payroll,
         transfers: Vec<Transfer>,
-        mut on_result: impl FnMut(),
+        mut on_result: impl FnMut() + Send,
     ) -> Result<Vec<Withdrawal>> {
-        let search = self.search(&transfers, light.genesis().window_blocks);
-        let client = Client::start_briefly(light.clone());
-        let paid =
-            client.pay_signed(transfers, payroll.payments(&search), |_, _| on_result()).await;
-        let mut ends =
-            Vec::from_iter(paid.map_err(Error::of_search)?.into_iter().map(Withdrawal::from));
+        let paid = self.send(light, &payroll.payments, transfers, &mut |_, _| on_result()).await?;
+        let mut ends = Vec::from_iter(paid.into_iter().map(Withdrawal::from));
         for end in &mut ends {
             if let Withdrawal::TooLate(first) = end {
                 first.outcome = light.end_of(first).await?.map_or(first.outcome, |it| it.outcome);

@@ -1,15 +1,16 @@
 //! What a signer must have seen before it signs a draft. Nothing in the file is taken on trust that
 //! can be checked, and a check that fails for any reason signs nothing.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
 
 use keyturn_chain::{Account, Genesis, Height, Order, Reference, Trust};
 use keyturn_client::{Attempts, Fate, History, Light, Paid, ProvedState, Search, Signed, Wallet};
 use keyturn_crypto::{ProtocolVersion, Rule};
+use rayon::prelude::*;
 
 use super::document::{Document, Form};
-use crate::{Error, Payroll, Result, spellings};
+use crate::{Error, Payroll, Result, Row};
 
 /// Why a draft may be signed. Only the checks of this module make one.
 #[derive(Clone, Copy)]
@@ -56,7 +57,7 @@ impl Check<'_> {
             // Under version 5 a draft stays live once it is paid.
             is_unpaid = frozen.is_none();
         } else if self.pays() {
-            match payroll.earlier_attempts(light, document.sender, search).await {
+            match light.attempts_before_signing(document.sender, &payroll.payments, search).await {
                 Ok(Attempts { fates, .. }) => {
                     let ended = fates.iter().position(|fate| !fate.is_open());
                     if let Some(Paid::Refused(cause)) = ended.and_then(|at| fates[at].paid()) {
@@ -232,8 +233,10 @@ impl Check<'_> {
     }
 
     fn refuse_columns(&self, early: impl Iterator<Item = Reference>) -> Result<()> {
-        let used = spellings::used_by(&self.payroll.rows, &early.collect());
-        self.refuse_used(used.first().map(|it| it.1))
+        let used = HashSet::<_>::from_iter(early);
+        let is_used =
+            |row: &Row| !used.is_empty() && row.reference.in_columns().any(|it| used.contains(&it));
+        self.refuse_used(self.payroll.rows.par_iter().position_first(is_used))
     }
 
     fn refuse_used(&self, place: Option<usize>) -> Result<()> {
@@ -285,9 +288,7 @@ impl Check<'_> {
 
     /// The row of each reference, former spellings included.
     fn references(&self) -> HashMap<Reference, usize> {
-        let own = self.payroll.payments.iter().map(|payment| payment.reference).zip(0..);
-        let former = self.payroll.former.iter().map(|&(former, place)| (former, place as usize));
-        former.chain(own).collect()
+        self.payroll.references().collect()
     }
 }
 

@@ -312,7 +312,7 @@ impl Document {
     /// `after`, or else before version 5 left it the hash `frozen`.
     pub fn is_fresh(&self, payroll: &Payroll, frozen: Option<Hash>) -> bool {
         let [only] = &payroll.payments[..] else { return false };
-        self.after.or(frozen).is_some_and(|hash| History::is_fresh(only.reference, hash))
+        self.after.or(frozen).is_some_and(|hash| History::is_fresh(only.reference(), hash))
     }
 
     /// A change of keys moves all the money, whatever figures are expected.

@@ -1,7 +1,9 @@
 //! Sends a draft that is signed.
 
 use keyturn_chain::{Height, Transfer};
-use keyturn_client::{Client, Light, Paid, Payment, Payments, Search};
+use keyturn_client::{
+    Client, Light, OnResult, Paid, PayOptions, Payment, Search, Teller, Together,
+};
 
 use super::document::Document;
 use crate::{Error, Result};
@@ -36,11 +38,21 @@ impl Document {
         transfers: Vec<Transfer>,
     ) -> Result<Paid> {
         self.check_new_holders(light).await?;
-        let search = self.search(&transfers, light.genesis().window_blocks);
-        let payments = Payments { list: &[order], former: &[], texts: &[], search: Some(&search) };
-        let client = Client::start_briefly(light.clone());
-        let paid = client.pay_signed(transfers, payments, |_, _| ()).await;
-        Ok(paid.map_err(Error::of_search)?.remove(0))
+        Ok(self.send(light, &[order], transfers, &mut |_, _| ()).await?.remove(0))
+    }
+
+    pub(super) async fn send(
+        &self,
+        light: &Light,
+        payments: &[Payment],
+        transfers: Vec<Transfer>,
+        on_result: OnResult<'_>,
+    ) -> Result<Vec<Paid>> {
+        let search = Some(&self.search(&transfers, light.genesis().window_blocks));
+        let teller = Teller::without_keys(&Client::start_briefly(light.clone()), self.sender);
+        let options =
+            PayOptions { search, on_result: Some(on_result), ..Together::Signed(transfers).into() };
+        teller.pay(payments, options).await.map_err(Error::of_search)
     }
 
     /// A holder may have replaced its keys since it signed. A change that is past gives them nothing new.

@@ -79,10 +79,10 @@ impl Terms {
     /// Tells whose `attempt` it was whose `last` member has taken effect.
     async fn compare(&self, light: &Light, attempt: u32, last: &LogEntry) -> Result<Fate> {
         let members = self.bulk(attempt).payments;
-        let references = Vec::from_iter(members.iter().map(|it| it.reference));
+        let references = Vec::from_iter(members.iter().map(|it| it.reference()));
         let entries = self.logged(light, &references).await?;
         let are_own = members.iter().all(|member| {
-            entries.get(&member.reference).is_none_or(|entry| {
+            entries.get(&member.reference()).is_none_or(|entry| {
                 entry.is_of(&member.order(self.settler, last.height))
                     && (entry.outcome, entry.height) == (Outcome::Settled, last.height)
             })

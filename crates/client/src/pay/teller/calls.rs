@@ -7,7 +7,7 @@ use keyturn_chain::Reference;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::{Error, Paid, Payment, ReferenceText, Result};
+use crate::{Error, Paid, Payment, Result};
 
 /// About three seconds of 10,000 payments a second.
 const MAX_CALLS: usize = 32_768;
@@ -28,42 +28,23 @@ pub struct Counts {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) struct Job {
     pub payment: Payment,
-    pub name: Naming,
-    /// Whether its caller means it to have no `created`, even in a dated account.
-    pub is_lasting: bool,
-    /// Whether it may share an atomic bulk, which another member can make fail.
-    pub may_join: bool,
-    pub deadline: Option<u64>,
-    /// Whether a transaction follows it.
-    pub is_claim: bool,
+    /// An order under another spelling of its name is found if it had its outcome by this time.
+    pub asked: Instant,
+    pub kind: JobKind,
 }
 
-/// What a payment's name says beside its reference.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub(super) struct Naming {
-    /// The other references that it may have been made under.
-    pub former: Vec<Reference>,
-    /// Those of them that spell a transaction's name, and the one in quotes. The log may have these.
-    pub spellings: Vec<Reference>,
-    pub quoted: Option<Reference>,
-    /// An order under one of those spellings is found if it had its outcome by this time.
-    pub asked: Option<Instant>,
-    /// Its text, if that is special.
-    pub text: Option<ReferenceText>,
-    /// Whether only its own reference can give it an outcome.
-    pub is_transaction: bool,
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum JobKind {
+    Plain,
+    /// A transaction follows it.
+    Claim,
+    /// It may share an atomic bulk, which another member can make fail.
+    Joining,
 }
 
 impl Job {
     pub fn new(payment: Payment) -> Self {
-        Self {
-            payment,
-            name: Naming::default(),
-            is_lasting: false,
-            may_join: false,
-            deadline: None,
-            is_claim: false,
-        }
+        Self { payment, asked: Instant::now(), kind: JobKind::Plain }
     }
 }
 
@@ -96,7 +77,7 @@ impl Calls {
         self.counts.waiting += 1;
         self.last_number += 1;
         let (number, (reply, answer)) = (self.last_number, oneshot::channel());
-        match self.open.entry(job.payment.reference) {
+        match self.open.entry(job.payment.reference()) {
             Entry::Occupied(calls) => calls.into_mut().push(Call { number, job, reply }),
             Entry::Vacant(place) => {
                 self.queue.push_back(*place.key());
@@ -125,24 +106,11 @@ impl Calls {
         jobs
     }
 
-    /// Answers the calls for `payment`. Those for another under its reference are queued, since only
-    /// the chain can tell them of a conflict.
+    /// Answers the calls for `payment`. Those under its reference that differ in anything are queued,
+    /// since only the chain can tell them of a conflict.
     pub fn answer(&mut self, payment: &Payment, mut result: Result<Paid>) {
-        let mut calls = self.open.remove(&payment.reference).expect("it is under way");
-        // A refusal may be due to the name of the call that was sent, which another need not share.
-        let refused = matches!(
-            result,
-            Ok(Paid::Refused(Error::Misspelt { .. } | Error::Respelt { .. } | Error::Claimed))
-        );
-        let sent = calls.iter().find(|it| refused && it.job.payment == *payment);
-        let name = sent.map(|it| (it.job.name.text.clone(), it.job.name.is_transaction));
-        let is_same = |job: &Job| {
-            let is_named = |(text, is_transaction): &(_, _)| {
-                (text, is_transaction) == (&job.name.text, &job.name.is_transaction)
-            };
-            job.payment == *payment && name.as_ref().is_none_or(is_named)
-        };
-        for Call { number, reply, .. } in calls.extract_if(.., |call| is_same(&call.job)) {
+        let mut calls = self.open.remove(&payment.reference()).expect("it is under way");
+        for Call { number, reply, .. } in calls.extract_if(.., |it| it.job.payment == *payment) {
             let is_wanted = !reply.is_closed();
             self.answers.insert(number, Box::new((reply, result.clone())));
             if let (true, Ok(Paid::Now(record))) = (is_wanted, &result) {
@@ -150,8 +118,8 @@ impl Calls {
             }
         }
         if !calls.is_empty() {
-            self.open.insert(payment.reference, calls);
-            self.queue.push_back(payment.reference);
+            self.open.insert(payment.reference(), calls);
+            self.queue.push_back(payment.reference());
         }
     }
 
@@ -198,11 +166,15 @@ mod tests {
         Job::new(payment)
     }
 
+    fn taken(calls: &mut Calls) -> Vec<Payment> {
+        calls.take(9).into_iter().map(|it| it.payment).collect()
+    }
+
     #[test]
     fn calls_for_one_payment_share_it_and_a_rival_goes_only_after_it() {
         let mut calls = Calls::default();
         let [gone, mut first, mut rival] = [5, 5, 6].map(|it| calls.add(job(1, it)).unwrap());
-        assert_eq!(calls.take(9), [job(1, 5)]);
+        assert_eq!(taken(&mut calls), [job(1, 5).payment]);
         let mut late = calls.add(job(1, 5)).unwrap();
         assert_eq!(calls.take(9), []);
         drop(gone);
@@ -213,7 +185,7 @@ mod tests {
         assert_eq!(first.try_recv(), Ok(Ok(Paid::Now(record))));
         assert_eq!(late.try_recv(), Ok(Ok(Paid::Before(record))));
         assert!(rival.try_recv().is_err());
-        assert_eq!(calls.take(9), [job(1, 6)]);
+        assert_eq!(taken(&mut calls), [job(1, 6).payment]);
         assert_eq!(calls.counts, Counts { waiting: 1, bulks: 2 });
     }
 
@@ -233,7 +205,7 @@ mod tests {
         let add = |reference| calls.add(job(reference, 1)).unwrap();
         let mut answers = Vec::from_iter((0..MAX_CALLS as u128).map(add));
         assert_eq!(calls.add(job(0, 1)).unwrap_err(), Error::Busy);
-        let under_way = Vec::from_iter(calls.take(3).iter().map(|it| it.payment.reference));
+        let under_way = Vec::from_iter(calls.take(3).iter().map(|it| it.payment.reference()));
         answers.truncate(1);
         assert!(!calls.abandon(&under_way) && calls.take(9).is_empty());
         assert_eq!(calls.counts.waiting, 1);

@@ -6,13 +6,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 use keyturn_api::ErrorCode;
-use keyturn_chain::{AccountId, AccountKind, Action, Height, Order, Reference};
+use keyturn_chain::{AccountId, Action, Height, Order, Reference};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as Turn, Notify, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::calls::{Calls, Counts, Job, Naming};
+use super::calls::{Calls, Counts, Job, JobKind};
 use super::pace::Pace;
 use crate::fate::Proof;
 use crate::log::Sender;
@@ -21,10 +21,7 @@ use crate::pay::logged::require_fit;
 use crate::pay::spellings::Logged;
 use crate::pay::tally::{Grouping, Tally, Unused};
 use crate::pay::turn::Slot;
-use crate::{
-    Client, Error, Fate, Light, Paid, Payer, Payment, Payments, ReferenceText, Result, Search,
-    Wallet,
-};
+use crate::{Client, Error, Fate, Light, Paid, Payer, Payment, Result, Search, Wallet};
 
 /// How often a bulk with no answer checks that someone still waits for it.
 const WANTED_PERIOD: Duration = Duration::from_secs(1);
@@ -37,9 +34,10 @@ pub(super) struct Desk {
     pub client: Client,
     wallet: Option<Wallet>,
     pub search: Search,
-    slot: Slot,
+    /// That of the bulks that calls share.
+    slot: OnceLock<Slot>,
     /// Held while the keys are read again.
-    payer: Turn<Payer>,
+    payer: Turn<Option<Payer>>,
     /// The account in some block of protocol version 5. Its kind and its earlier orders never change.
     sender: OnceLock<Sender>,
     learning: Turn<()>,
@@ -52,43 +50,12 @@ pub(super) struct Desk {
     start: Instant,
 }
 
-/// The [`Naming`] of each payment of a list, by their places.
-#[derive(Default)]
-pub(super) struct Names {
-    former: Vec<(Reference, u32)>,
-    logged: Logged,
-    texts: Vec<(ReferenceText, u32)>,
-    transactions: Vec<bool>,
-}
-
-impl Names {
-    pub fn of(names: impl IntoIterator<Item = Naming>) -> Self {
-        let mut all = Self::default();
-        for (name, place) in names.into_iter().zip(0..) {
-            all.former.extend(name.former.into_iter().map(|it| (it, place)));
-            all.logged.asked = all
-                .logged
-                .asked
-                .max(name.asked.filter(|_| !name.spellings.is_empty() || name.text.is_some()));
-            all.logged.live.extend(name.spellings.into_iter().map(|it| (it, place)));
-            all.logged.quoted.extend(name.quoted.map(|it| (it, place)));
-            all.texts.extend(name.text.map(|it| (it, place)));
-            all.transactions.push(name.is_transaction);
-        }
-        all
-    }
-
-    fn payments<'a>(&'a self, list: &'a [Payment], search: &'a Search) -> Payments<'a> {
-        Payments { list, former: &self.former, texts: &self.texts, search: Some(search) }
-    }
-}
-
 /// Payments that are under way together.
 struct Bulk<'a> {
     desk: &'a Desk,
-    payments: Payments<'a>,
-    names: &'a Names,
-    deadlines: Vec<Option<u64>>,
+    payments: &'a [Payment],
+    /// When the last of them was asked for.
+    asked: Instant,
     /// Which of them have had no answer.
     is_open: Mutex<Vec<bool>>,
     grouping: Grouping,
@@ -96,11 +63,16 @@ struct Bulk<'a> {
 }
 
 impl Desk {
-    pub fn new(client: Client, payer: Payer, wallet: Option<Wallet>) -> Self {
+    pub fn new(
+        client: Client,
+        account: AccountId,
+        payer: Option<Payer>,
+        wallet: Option<Wallet>,
+    ) -> Self {
         Self {
-            account: payer.account,
+            account,
             search: wallet.as_ref().map(|it| it.search(Height::GENESIS)).unwrap_or_default(),
-            slot: Slot::take(client.light()),
+            slot: OnceLock::new(),
             payer: Turn::new(payer),
             sender: OnceLock::new(),
             learning: Turn::default(),
@@ -148,8 +120,25 @@ impl Desk {
         self.sender().await
     }
 
-    pub fn may_have_earlier_orders(&self) -> bool {
-        self.sender.get().is_none_or(|sender| sender.account.sent().count > 0)
+    /// The other references under which `payment` can have been made from this account.
+    fn former(&self, Payment { name, .. }: &Payment) -> Vec<Reference> {
+        let (light, mut former) = (self.light(), name.live_spellings());
+        let Some(text) = name.any_text() else { return former };
+        former.extend(light.quoted(text));
+        if self.sender.get().is_none_or(|sender| sender.account.sent().count > 0) {
+            former.extend(light.former(text).into_iter().chain(name.former()));
+        }
+        former
+    }
+
+    fn tally<'a>(&'a self, payments: &'a [Payment]) -> Tally<'a> {
+        let each = payments.iter().zip(0..);
+        let former = each.flat_map(|(it, at)| self.former(it).into_iter().map(move |it| (it, at)));
+        Tally::new(self.light(), self.account, (payments, former.collect()), &self.search)
+    }
+
+    fn slot(&self) -> &Slot {
+        self.slot.get_or_init(|| Slot::take(self.light()))
     }
 
     /// Queues a call.
@@ -230,15 +219,11 @@ impl Desk {
 
     /// Whether `job` may take a search, or be refused: it may repeat an order from before version 5, lie
     /// below the floor, be dated too far ahead, or be misspelt.
-    fn is_unusual(
-        &self,
-        Job { payment, name, .. }: &Job,
-        usual: &RangeInclusive<Duration>,
-    ) -> bool {
-        let mut references = name.former.iter().chain([&payment.reference]);
+    fn is_unusual(&self, Job { payment, .. }: &Job, usual: &RangeInclusive<Duration>) -> bool {
+        let references = || self.former(payment).into_iter().chain([payment.reference()]);
         payment.details.created.is_some_and(|it| !usual.contains(&Duration::from_millis(it)))
-            || name.text.as_ref().is_some_and(|text| text.right_spelling().is_some())
-            || self.sieve.get().is_some_and(|sieve| references.any(|&it| sieve.may_have(it)))
+            || payment.name.text().is_some_and(|text| text.right_spelling().is_some())
+            || self.sieve.get().is_some_and(|sieve| references().any(|it| sieve.may_have(it)))
     }
 
     /// Answers all of `jobs`, so that none fails or holds up the others.
@@ -249,10 +234,7 @@ impl Desk {
             Err(error) => return jobs.iter().for_each(|job| fail(job, error.clone())),
         };
         let kind = sender.as_ref().map(|it| it.account.standing.kind());
-        let fit = |job: &Job| {
-            let kind = if job.is_lasting { kind.and(Some(AccountKind::Lasting)) } else { kind };
-            require_fit(kind, std::slice::from_ref(&job.payment))
-        };
+        let fit = |job: &Job| require_fit(kind, std::slice::from_ref(&job.payment));
         // The account's present state decides on these.
         let (undated, unfit): (Vec<_>, Vec<_>) =
             jobs.extract_if(.., |job| fit(job).is_err()).partition(|job| {
@@ -267,11 +249,11 @@ impl Desk {
         // The chain drops an atomic bulk that accepts one hold twice.
         let mut holds = HashSet::new();
         let joined = Vec::from_iter(jobs.extract_if(.., |job| match &job.payment.action {
-            Action::Accept(pledge) => job.may_join && holds.insert(pledge.name()),
+            Action::Accept(pledge) => job.kind == JobKind::Joining && holds.insert(pledge.name()),
             _ => false,
         }));
         // The transactions then find the index new enough, and make the block after their claims.
-        let index = sender.as_ref().filter(|_| jobs.iter().any(|job| job.is_claim));
+        let index = sender.as_ref().filter(|_| jobs.iter().any(|job| job.kind == JobKind::Claim));
         let index = index.map(|sender| light.index_of(sender));
         let renew = async {
             if let Some(index) = index {
@@ -294,18 +276,19 @@ impl Desk {
         grouping: Grouping,
         is_fit: bool,
     ) {
-        if jobs.is_empty() {
-            return;
-        }
-        let deadlines = jobs.iter().map(|job| job.deadline).collect();
-        let (list, names): (Vec<_>, Vec<_>) =
-            jobs.into_iter().map(|it| (it.payment, it.name)).unzip();
-        let names = &Names::of(names);
+        let is_spelt = |it: &&Job| {
+            it.payment
+                .name
+                .any_text()
+                .is_some_and(|it| it.is_special() || it.transaction().is_some())
+        };
+        let Some(first) = jobs.first() else { return };
+        let asked = jobs.iter().filter(is_spelt).map(|it| it.asked).fold(first.asked, Instant::max);
+        let list = Vec::from_iter(jobs.into_iter().map(|it| it.payment));
         let bulk = Bulk {
             desk: self,
-            payments: names.payments(&list, &self.search),
-            names,
-            deadlines,
+            payments: &list,
+            asked,
             is_open: Mutex::new(vec![true; list.len()]),
             grouping,
             left: self.start.elapsed(),
@@ -318,26 +301,55 @@ impl Desk {
         }
     }
 
-    pub async fn pay_atomically(&self, list: &[Payment], names: Names) -> Result<Vec<Paid>> {
+    pub async fn pay_alone(
+        &self,
+        payments: &[Payment],
+        search: &Search,
+        known: Option<Vec<Option<Paid>>>,
+        on_result: &mut impl FnMut(usize, &Paid),
+    ) -> Result<Vec<Paid>> {
+        // The run that had this slot before may have paid these very orders, so the search must
+        // reach its receipts.
+        let (light, slot) = (self.light(), Slot::take(self.light()));
+        light.recall_acknowledged();
+        let mut tally = Tally::of_list(light, self.account, payments, search);
+        if let Some(known) = known {
+            assert_eq!(known.len(), payments.len(), "each payment has a place for its result");
+            (tally.results, tally.is_looked_up) = (known, true);
+        }
+        let unused = match light.newest().filter(|_| payments.iter().all(|it| it.name.is_drawn())) {
+            Some(newest) => tally.skip_search(newest.height).await?,
+            None => tally.search_all(None, on_result).await?,
+        };
+        if !tally.is_looked_up {
+            tally.look_up_former(on_result).await?;
+        }
+        self.sign_and_send(&mut tally, unused, &slot, on_result).await?;
+        tally.keep_names().await;
+        Ok(tally.finish())
+    }
+
+    pub async fn pay_atomically(&self, list: &[Payment]) -> Result<Vec<Paid>> {
+        let spellings = Logged::of(self.light(), list, Instant::now());
         if !self.light().has_log_now().await? {
             return Err(Error::Unfit(
                 "an atomic bulk needs protocol version 5, which is not in force",
             ));
         }
-        if list.len() > Order::MAX_MEMBERS {
+        let is_leg = |it: &Payment| matches!(it.action, Action::Pay { .. } | Action::Accept(_));
+        if list.len() > Order::MAX_MEMBERS || !list.iter().all(is_leg) {
             return Err(Error::Unfit("only up to 256 payments can settle as one"));
         }
-        let payments = names.payments(list, &self.search);
-        let mut tally = Tally::new(self.light(), self.account, payments);
+        let mut tally = self.tally(list);
         tally.grouping = Grouping::Whole;
         let unused = tally.search_all(None, &mut |_, _| ()).await?;
-        Box::pin(tally.look_up_spellings(&names.logged, &mut |_, _| ())).await?;
+        Box::pin(tally.look_up_spellings(&spellings, &mut |_, _| ())).await?;
         let searched = tally.results.clone();
         tally.look_up_logged(Proof::Unneeded, &mut |_, _| ()).await?;
         if tally.results.contains(&None) {
             // That node may have left some out. The chain drops a bulk with a logged member.
             tally.results = searched;
-            self.sign_and_send(&mut tally, unused, &mut |_, _| ()).await?;
+            self.sign_and_send(&mut tally, unused, self.slot(), &mut |_, _| ()).await?;
         }
         // The floor can part a dated list, and the members above it may have had an outcome too.
         if tally.results.iter().flatten().any(|it| *it == Paid::Refused(Error::TooOld)) {
@@ -367,15 +379,26 @@ impl Desk {
         &self,
         tally: &mut Tally<'_>,
         unused: Unused,
+        slot: &Slot,
         on_result: &mut impl FnMut(usize, &Paid),
     ) -> Result<()> {
         loop {
             let payer = self.payer.lock().await.clone();
+            let payer = payer.ok_or_else(|| Error::MissingKey("this teller has no keys".into()))?;
+            let mut unless_forged = |place, paid: &Paid| {
+                if !is_forged(paid) {
+                    on_result(place, paid);
+                }
+            };
             let sent =
-                self.client.sign_and_send(&payer, tally, unused, &self.slot, on_result).await;
+                self.client.sign_and_send(&payer, tally, unused, slot, &mut unless_forged).await;
             let doubts_keys = matches!(sent, Err(Error::Unsigned(_)))
                 || tally.results.iter().flatten().any(is_forged);
             if !doubts_keys || !self.renew_keys(&payer).await? {
+                let results = tally.results.iter().enumerate();
+                let forged = results
+                    .filter_map(|(at, it)| Some((at, it.as_ref().filter(|it| is_forged(it))?)));
+                forged.for_each(|(place, paid)| on_result(place, paid));
                 return sent;
             }
             tally.reopen(is_forged);
@@ -385,6 +408,7 @@ impl Desk {
     /// Reads the keys again, unless that has just been done, and says whether they differ from `used`.
     async fn renew_keys(&self, used: &Payer) -> Result<bool> {
         let (mut payer, used) = (self.payer.lock().await, used.signatories());
+        let payer = payer.as_mut().expect("it has signed");
         if let Some(wallet) = self.wallet.as_ref().filter(|_| payer.signatories() == used) {
             *payer = wallet.payer(self.light()).await?;
         }
@@ -398,23 +422,19 @@ fn is_forged(paid: &Paid) -> bool {
 
 impl Bulk<'_> {
     async fn pay(&self, sender: Option<Sender>, is_fit: bool) -> Result<()> {
-        let Desk { client, account, .. } = self.desk;
-        let mut on_result = |place, paid: &Paid| {
-            if !is_forged(paid) {
-                self.answer(place, Ok(paid.clone()));
-            }
-        };
-        let mut tally = Tally::new(client.light(), *account, self.payments);
+        let client = &self.desk.client;
+        let mut on_result = |place, paid: &Paid| self.answer(place, Ok(paid.clone()));
+        let mut tally = self.desk.tally(self.payments);
         let height = sender.is_some().then(|| client.light().height());
         (tally.state, tally.is_fit) = (sender, is_fit);
         (tally.grouping, tally.is_shared) = (self.grouping, true);
-        (tally.deadlines, tally.transactions) = (&self.deadlines, &self.names.transactions);
         let unused = match self.desk.sieve.get().and_then(|sieve| tally.sift(sieve)) {
             Some(unused) => unused,
             None => tally.search_all(height, &mut on_result).await?,
         };
-        Box::pin(tally.look_up_spellings(&self.names.logged, &mut on_result)).await?;
-        self.desk.sign_and_send(&mut tally, unused, &mut on_result).await?;
+        let spellings = Logged::of(client.light(), self.payments, self.asked);
+        Box::pin(tally.look_up_spellings(&spellings, &mut on_result)).await?;
+        self.desk.sign_and_send(&mut tally, unused, self.desk.slot(), &mut on_result).await?;
         let results = tally.results.into_iter().flatten().enumerate();
         results.for_each(|(place, paid)| self.answer(place, Ok(paid)));
         Ok(())
@@ -428,7 +448,7 @@ impl Bulk<'_> {
         if let Ok(Paid::Now(record)) = &result {
             self.desk.pace.lock().note_block(self.left, record.height);
         }
-        self.desk.change_calls(|calls| calls.answer(&self.payments.list[place], result));
+        self.desk.change_calls(|calls| calls.answer(&self.payments[place], result));
     }
 
     /// Returns once nobody waits for its open payments, which are then no longer under way.
@@ -436,8 +456,8 @@ impl Bulk<'_> {
         loop {
             sleep(WANTED_PERIOD).await;
             let flags = self.is_open.lock().clone();
-            let open = self.payments.list.iter().zip(flags).filter(|(_, is_open)| *is_open);
-            if self.desk.calls.lock().abandon(&Vec::from_iter(open.map(|it| it.0.reference))) {
+            let open = self.payments.iter().zip(flags).filter(|(_, is_open)| *is_open);
+            if self.desk.calls.lock().abandon(&Vec::from_iter(open.map(|it| it.0.reference()))) {
                 return;
             }
         }

@@ -1,29 +1,26 @@
 //! Many callers' single payments from one account, gathered into bulks (journal/gathering-payments.md).
-//!
-//! Each bulk is paid as a list is by [`Client::pay_all`]. Nothing here is needed to pay only once.
 
 mod calls;
 mod desk;
 mod pace;
 
-use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
-use itertools::Itertools;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use keyturn_api::ErrorCode;
-use keyturn_chain::{
-    AccountId, AccountKind, Action, Details, Hold, Memo, Outcome, Reason, Reference,
-};
-use keyturn_names::Claim;
-use parking_lot::Mutex;
+use keyturn_chain::{AccountId, AccountKind, Action, Hold, LogProof, Outcome, Reason, Reference};
+use keyturn_crypto::Rule;
 use tokio::task::JoinSet;
-use tokio::time::Instant;
 
 pub use self::calls::Counts;
-use self::calls::{Job, Naming};
-use self::desk::{Desk, Names};
-use crate::payer::Signatories;
-use crate::{Client, Drawn, Light, Paid, Payer, Payment, ReferenceText, Result, Wallet};
+use self::calls::{Job, JobKind};
+use self::desk::Desk;
+use super::tally::Tally;
+use crate::record::Sent;
+use crate::{
+    Client, Error, Light, Name, Paid, PayOptions, Payer, Payment, Result, Together, Wallet,
+};
 
 /// Pays from one account for as long as it lives. Payments that come at about the same time share a
 /// signature and a certificate. Its clones are one teller, and any number of others may serve the
@@ -37,129 +34,138 @@ struct Running {
     _task: JoinSet<()>,
 }
 
-/// What an ISO 20022 transaction orders. It has no `created`, in a dated account too.
-#[derive(Debug, Clone)]
-pub struct Transaction<'a> {
-    /// Its name, in the right spelling.
-    pub text: &'a ReferenceText,
-    /// The references of that name's other spellings, but for one that it has claimed.
-    pub spellings: &'a [Reference],
-    pub action: Action,
-    pub memo: Memo,
-    /// In milliseconds since 1970.
-    pub deadline: Option<u64>,
-    /// When its message came. An order under another spelling is found if it had its outcome by then.
-    pub came: Instant,
-}
-
-/// The tellers that calls of [`Client::pay`] share while any of them waits.
-#[derive(Debug, Default)]
-pub(crate) struct Tellers(Mutex<HashMap<AccountId, (Signatories, Weak<Running>)>>);
-
 impl Teller {
     /// It fails unless the wallet can pay. After a change of the account's keys, it reads the
     /// wallet's keys again.
     pub async fn open(client: &Client, wallet: Wallet) -> Result<Self> {
         let payer = wallet.payer(client.light()).await?;
-        Self::start(client, payer, Some(wallet)).ready().await
+        let teller = Self::start(client, payer.account, Some(payer), Some(wallet));
+        teller.0.desk.sender().await.map(|_| teller)
     }
 
-    /// As [`Self::open`], for keys that are in no wallet.
-    pub async fn of_payer(client: &Client, payer: Payer) -> Result<Self> {
-        Self::start(client, payer, None).ready().await
+    /// For keys that are at hand. It asks nothing before its first payment.
+    pub fn of_payer(client: &Client, payer: Payer) -> Self {
+        Self::start(client, payer.account, Some(payer), None)
     }
 
-    fn start(client: &Client, payer: Payer, wallet: Option<Wallet>) -> Self {
+    /// For payments that are [signed elsewhere](Together::Signed).
+    pub fn without_keys(client: &Client, account: AccountId) -> Self {
+        Self::start(client, account, None, None)
+    }
+
+    fn start(
+        client: &Client,
+        account: AccountId,
+        payer: Option<Payer>,
+        wallet: Option<Wallet>,
+    ) -> Self {
         client.insure_transfers();
-        let (desk, mut task) = (Arc::new(Desk::new(client.clone(), payer, wallet)), JoinSet::new());
+        let desk = Arc::new(Desk::new(client.clone(), account, payer, wallet));
+        let mut task = JoinSet::new();
         task.spawn(desk.clone().gather());
         task.spawn(desk.clone().hand_over());
         Self(Arc::new(Running { desk, _task: task }))
     }
 
-    async fn ready(self) -> Result<Self> {
-        self.0.desk.sender().await.map(|_| self)
-    }
-
-    /// Makes `payment` take effect at most once, and waits for as long as that takes. Of calls that
-    /// wait for the same payment, at most one gets [`Paid::Now`].
+    /// Makes each of `payments`, whose references differ, take effect at most once, and returns what became
+    /// of each. It waits for as long as that takes, and signs again what expires with no outcome.
+    ///
+    /// The chain refuses a repeat, and proves its first outcome. It does not know a name's other spellings,
+    /// or the account's orders from before protocol version 5, so those are searched first.
     ///
     /// # Errors
-    /// [`Error::Busy`](crate::Error::Busy) if 32,768 calls are waiting. After any error, or if the
-    /// future is dropped, the payment is in doubt, and the same call finishes it.
-    pub async fn pay(&self, payment: Payment) -> Result<Paid> {
-        self.call(Job::new(payment)).await
+    /// After any error, or if the future is dropped, each payment that has had no result is in doubt. The
+    /// same call finishes it.
+    pub async fn pay(&self, payments: &[Payment], options: PayOptions<'_>) -> Result<Vec<Paid>> {
+        let (PayOptions { together, mut on_result, search, known }, desk) = (options, &self.0.desk);
+        let mut on_result =
+            |place, paid: &Paid| on_result.iter_mut().for_each(|on_result| on_result(place, paid));
+        let needs_7 = |it: &Payment| matches!(it.action, Action::Message(_) | Action::End(_));
+        if payments.iter().any(needs_7) && !self.light().version().has(Rule::CreditTransfers) {
+            return Err(Error::Unfit("a message or an end needs protocol version 7"));
+        }
+        let is_transaction = |it: &Payment| it.name.as_transaction().is_some();
+        match together {
+            Together::Shared => self.share(payments, on_result).await,
+            _ if payments.iter().any(is_transaction) => {
+                Err(Error::Unfit("a transaction shares its bulk with other calls"))
+            }
+            Together::Alone => {
+                let search = search.unwrap_or(&desk.search);
+                Box::pin(desk.pay_alone(payments, search, known, &mut on_result)).await
+            }
+            Together::Whole => {
+                let paid = Box::pin(desk.pay_atomically(payments)).await?;
+                paid.iter().enumerate().for_each(|(place, paid)| on_result(place, paid));
+                Ok(paid)
+            }
+            Together::Signed(transfers) => {
+                Box::pin(desk.client.pay_signed(transfers, payments, search, on_result)).await
+            }
+        }
     }
 
-    /// As [`Self::pay`], for a payment that its reference alone names, in a dated account too. The
-    /// chain then keeps that reference for ever.
-    pub async fn pay_lasting(
-        &self,
-        reference: Reference,
-        action: Action,
-        memo: Memo,
-    ) -> Result<Paid> {
-        let payment = Payment { reference, action, details: Details { created: None, memo } };
-        self.call(Job { is_lasting: true, ..Job::new(payment) }).await
+    /// Fails if the network's version or the account's kind does not take one of `payments`. Paying checks
+    /// that too.
+    pub async fn require_fit(&self, payments: &[Payment]) -> Result<()> {
+        let (desk, unspelt) = (&self.0.desk, (payments, Vec::new()));
+        let mut tally = Tally::new(desk.light(), desk.account, unspelt, &desk.search);
+        tally.learn_state().await?;
+        tally.require_fit().await
     }
 
-    /// Makes the claim that must come before a [transaction](Self::pay_transaction).
-    pub async fn claim(&self, Claim { reference, memo }: Claim) -> Result<Paid> {
-        let (action, details) = (Claim::action(self.account()), Details { created: None, memo });
-        let job = Job::new(Payment { reference, action, details });
-        self.call(Job { is_lasting: true, is_claim: true, ..job }).await
-    }
-
-    /// As [`Self::pay_lasting`]. Nothing is sent after the deadline, and each order expires by then unless
-    /// blocks come late. It is then refused with [`Late`](crate::Error::Late). An order under another
-    /// spelling has it refused with [`Respelt`](crate::Error::Respelt).
-    pub async fn pay_transaction(&self, transaction: Transaction<'_>) -> Result<Paid> {
-        let Transaction { text, spellings, action, memo, deadline, came } = transaction;
-        let details = Details { created: None, memo };
-        let job = Job::new(Payment { reference: text.reference(), action, details });
-        let name = self.naming(text, spellings.to_vec());
-        let name = Naming { text: None, asked: Some(came), is_transaction: true, ..name };
-        self.call(Job { name, is_lasting: true, deadline, ..job }).await
-    }
-
-    /// As [`Self::pay`], for a payment whose reference is that of `text`. It also finds a payment under a
-    /// [former spelling](Light::former), and refuses an unpaid one whose text is misspelt.
-    pub async fn pay_as(&self, payment: Payment, text: &ReferenceText) -> Result<Paid> {
-        let name = self.naming(text, text.other_spellings());
-        self.call(Job { name, ..Job::new(payment) }).await
-    }
-
-    /// Sends `payments` as one atomic bulk of their own, unless they have had their outcome. They must
-    /// be up to 256 of `Pay` and `Accept`. After any error, the same call finishes it.
-    pub async fn pay_atomically(&self, payments: &[Payment]) -> Result<Vec<Paid>> {
-        self.pay_atomically_as(payments, &[]).await
-    }
-
-    /// As [`Self::pay_atomically`], for payments whose references are those of `texts`. See [`Self::pay_as`].
-    pub async fn pay_atomically_as(
+    /// The call fails only if each of its payments does.
+    async fn share(
         &self,
         payments: &[Payment],
-        texts: &[&ReferenceText],
+        mut on_result: impl FnMut(usize, &Paid),
     ) -> Result<Vec<Paid>> {
-        let names = texts.iter().map(|text| self.naming(text, text.other_spellings()));
-        self.0.desk.pay_atomically(payments, Names::of(names)).await
+        let mut calls = FuturesUnordered::new();
+        for (place, payment) in payments.iter().enumerate() {
+            calls.push(async move { (place, self.claim_and_pay(payment).await) });
+        }
+        let (mut results, mut failures) = (vec![None; payments.len()], 0);
+        while let Some((place, paid)) = calls.next().await {
+            failures += usize::from(paid.is_err());
+            let paid =
+                if failures == payments.len() { paid? } else { paid.unwrap_or_else(Paid::Refused) };
+            on_result(place, results[place].insert(paid));
+        }
+        Ok(results.into_iter().flatten().collect())
     }
 
-    fn naming(&self, text: &ReferenceText, spellings: Vec<Reference>) -> Naming {
-        let quoted = self.light().quoted(text);
-        let mut former = Vec::from_iter(spellings.iter().copied().chain(quoted));
-        if self.0.desk.may_have_earlier_orders() {
-            former = former.into_iter().chain(self.light().former(text)).unique().collect();
+    async fn claim_and_pay(&self, payment: &Payment) -> Result<Paid> {
+        let job = Job::new(payment.clone());
+        // Protocol version 7 shuts out the clients that pay under any spelling of a BIC.
+        let is_needed = |it: &&super::name::Transaction| {
+            !self.light().version().has(Rule::CreditTransfers)
+                || !it.text.transaction().is_some_and(|it| it.has_bic())
+        };
+        if let Some(reference) =
+            payment.name.as_transaction().filter(is_needed).and_then(|it| it.claim)
+        {
+            let claim = Job::new(Payment::claim(self.account(), reference));
+            match self.call(Job { kind: JobKind::Claim, ..claim }).await? {
+                Paid::Now(_) | Paid::Before(_) => {}
+                Paid::Conflict(first) => {
+                    let respelt = Paid::Refused(Error::Respelt { reference, first });
+                    return Ok(Box::pin(self.logged(payment)).await?.unwrap_or(respelt));
+                }
+                refused => return Ok(refused),
+            }
         }
-        let text = text.is_special().then(|| text.clone());
-        Naming {
-            former,
-            spellings,
-            quoted,
-            asked: Some(Instant::now()),
-            text,
-            is_transaction: false,
-        }
+        self.call(job).await
+    }
+
+    /// A payment under the spelling that a transaction was to claim must not hide its own outcome.
+    async fn logged(&self, payment: &Payment) -> Result<Option<Paid>> {
+        let (desk, mut first) = (&self.0.desk, None);
+        let own: [Reference; 1] = [payment.reference()];
+        let keep = |it: LogProof| first = Some(Sent::logged(&it.entry));
+        self.light().log_entries(desk.account, &own, keep).await?;
+        let unspelt = (std::slice::from_ref(payment), Vec::new());
+        let tally = Tally::new(desk.light(), desk.account, unspelt, &desk.search);
+        Ok(first.map(|sent| tally.judge(0, &sent, None)))
     }
 
     /// Tries to accept `hold`, which is for this account. Acceptances that come at about the same time
@@ -192,11 +198,12 @@ impl Teller {
 
     /// A hold ends only once, so each attempt may have a name of its own.
     async fn end(&self, action: Action, may_join: bool) -> Result<Paid> {
-        let mut payment = Payment::new(Drawn::random().reference(), action);
+        let mut payment = Payment::new(Name::drawn(), action);
         if Box::pin(self.kind()).await? == Some(AccountKind::Dated) {
             payment.details.created = self.light().newest().map(|it| it.time_ms);
         }
-        self.call(Job { may_join, ..Job::new(payment) }).await
+        let kind = if may_join { JobKind::Joining } else { JobKind::Plain };
+        self.call(Job { kind, ..Job::new(payment) }).await
     }
 
     async fn call(&self, job: Job) -> Result<Paid> {
@@ -223,21 +230,5 @@ impl Teller {
     /// The client that it sends through.
     pub fn client(&self) -> &Client {
         &self.0.desk.client
-    }
-}
-
-impl Tellers {
-    pub fn of(&self, client: &Client, payer: &Payer) -> Teller {
-        let (keys, mut tellers) = (payer.signatories(), self.0.lock());
-        let same = tellers.get(&payer.account).filter(|(held, _)| *held == keys);
-        if let Some(running) = same.and_then(|(_, teller)| teller.upgrade()) {
-            return Teller(running);
-        }
-        if tellers.len() == tellers.capacity() {
-            tellers.retain(|_, (_, teller)| teller.strong_count() > 0);
-        }
-        let teller = Teller::start(client, payer.clone(), None);
-        tellers.insert(payer.account, (keys, Arc::downgrade(&teller.0)));
-        teller
     }
 }

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use futures_util::FutureExt;
 use keyturn_chain::control::Holder;
 use keyturn_chain::{AccountId, Action, Reference, Rekeying};
-use keyturn_client::{AccountFile, Client, Error, Light, Paid, Payer, Payment, Payments, Wallet};
+use keyturn_client::{
+    AccountFile, Client, Error, Light, Paid, PayOptions, Payer, Payment, Teller, Together, Wallet,
+};
 use keyturn_crypto::{Hash, Keyring, Owner, Signer, Suite};
 use keyturn_payments::may_be_frozen;
 use keyturn_signer::{KeyStore, local_store};
@@ -218,15 +220,16 @@ fn add_keys(store: &dyn KeyStore, wallet: &Path, suite: Suite) -> Result<Signer>
 
 /// Sends a change of keys. It is signed here, since a token can fail to sign.
 async fn send(light: &Light, wallet: &Wallet, signer: &Signer, change: Payment) -> Result<Report> {
-    let client = Client::start_briefly(light.clone());
+    let teller = Teller::without_keys(&Client::start_briefly(light.clone()), wallet.id);
     let (list, search) = (std::slice::from_ref(&change), wallet.search(Default::default()));
-    let payments = Payments { list, former: &[], texts: &[], search: Some(&search) };
     let send = async {
         loop {
             let height = light.height();
             let order = change.order(wallet.id, light.last_valid(height));
             let transfer = signed(|| order.sign(&light.network(), signer))?;
-            match client.pay_signed(vec![transfer], payments, |_, _| ()).await?.remove(0) {
+            let signed = Together::Signed(vec![transfer]).into();
+            match teller.pay(list, PayOptions { search: Some(&search), ..signed }).await?.remove(0)
+            {
                 Paid::Refused(Error::Expired { .. }) if light.tip().await?.height > height => {}
                 paid => return report_change_of_keys(light, wallet.id, &change, paid).await,
             }

@@ -43,7 +43,7 @@ impl List for DryRun {
         Box::new(self.0.rows.iter().zip(&self.0.payments).zip(0..).map(
             |((row, payment), place)| {
                 let mut item =
-                    json!({"to": row.to, "amount": row.amount, "reference": payment.reference});
+                    json!({"to": row.to, "amount": row.amount, "reference": payment.reference()});
                 if let Some(problem) = self.1.as_ref().and_then(|it| it.problem(place)) {
                     (item["line"], item["problem"]) = (row.line.into(), problem.into());
                 }

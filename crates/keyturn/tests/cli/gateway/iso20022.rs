@@ -16,6 +16,7 @@ use crate::operators::{activation, api, pass};
 use crate::paying::short_window;
 use crate::relay::{Fault, LOG, Relay};
 use crate::support::{Sandbox, ask, at_version, quick, until, version_4, wait_blocks};
+use crate::wallets::pay_one;
 use crate::wallets::sent_record::prune;
 use crate::wallets::{balance, with_bank};
 
@@ -695,7 +696,7 @@ fn another_clients_payment_of_nothing_is_no_claim() {
         let client = Client::start(sandbox.light(&net));
         let teller = Teller::open(&client, Wallet::open(&sandbox.path("bank"))?).await?;
         let nothing = Action::Pay { receiver: teller.account(), amount: Amount(0) };
-        Ok(teller.pay(Payment::new(reference, nothing)).await?)
+        Ok(pay_one(&teller, Payment::new(reference, nothing)).await?)
     })
     .unwrap();
     let own = gateway.read("/v1/payments/inv%2F7");

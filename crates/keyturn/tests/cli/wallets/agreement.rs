@@ -4,10 +4,11 @@ use keyturn::commands::block_on;
 use keyturn::localnet::{Init, Localnet};
 use keyturn_api::ErrorCode;
 use keyturn_chain::{Action, Amount, Details, Pledge};
-use keyturn_client::{Paid, Payment, ReferenceText, Wallet};
+use keyturn_client::{Client, Paid, Payment, ReferenceText, Teller, Wallet};
 
 use super::fates::{now, with_dated_bank};
 use super::files_of_payments::write;
+use super::pay_one;
 use super::{balance, shell, with_bank};
 use crate::current_state::frozen;
 use crate::history::{follower, status};
@@ -207,8 +208,9 @@ fn the_rejected_end_of_a_made_up_hold_does_not_pass_for_anothers_payment() {
         ["INV-1", "any"].map(|it| it.parse::<ReferenceText>().unwrap().reference());
     let pledge = Pledge { sender, reference, receiver, amount: Amount(5), details: Details::NONE };
     let forged = block_on(async {
-        let next = Wallet::open(&sandbox.path("bank"))?.next_payment(&sandbox.light(&net)).await?;
-        Ok(next.send(Payment::new(own, Action::Accept(pledge.into())), &[], None).await?)
+        let client = Client::start(sandbox.light(&net));
+        let teller = Teller::open(&client, Wallet::open(&sandbox.path("bank"))?).await?;
+        Ok(pay_one(&teller, Payment::new(own, Action::Accept(pledge.into()))).await?)
     });
     let Paid::Now(forged) = forged.unwrap() else { panic!("it has no receipt") };
     sandbox.ok(&format!("receipt get {} --allow-rejected --out proof", forged.id));

@@ -13,6 +13,7 @@ use crate::operators::{activation, api, pass};
 use crate::paying::{short_window, write_payments};
 use crate::relay::{Fault, HISTORY, Relay};
 use crate::support::{Sandbox, ask, before_version_4, height, quick, version_4, wait_blocks};
+use crate::wallets::pay_one;
 
 const PAY: &str = "transfer --from bank --to test:1 --amount 1 --reference";
 
@@ -262,7 +263,7 @@ fn a_pruned_payment_from_before_the_raise_is_looked_up_and_fails_no_other_caller
         let options = Options { anchors: None, ..Options::default() };
         let client = Client::start(Light::with_options(genesis, None, &nodes, options)?);
         let teller = Teller::open(&client, Wallet::open(&sandbox.path("bank"))?).await?;
-        Ok(tokio::join!(teller.pay(pay("invoice-7")), teller.pay(pay("new"))))
+        Ok(tokio::join!(pay_one(&teller, pay("invoice-7")), pay_one(&teller, pay("new"))))
     })
     .unwrap();
     assert!(

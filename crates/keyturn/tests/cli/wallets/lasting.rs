@@ -4,7 +4,7 @@ use keyturn::commands::block_on;
 use keyturn::localnet::Init;
 use keyturn_api::{ErrorCode, LogProofs};
 use keyturn_chain::{Action, Amount, LogReceipt, Outcome, ProofFile, Reason, Subject};
-use keyturn_client::{Client, Paid, Payment, ReferenceText, Wallet};
+use keyturn_client::{Client, Paid, Payment, ReferenceText, Teller, Together, Wallet};
 use serde_json::Value;
 
 use super::sent_record::prune;
@@ -60,7 +60,8 @@ fn a_node_that_has_pruned_everything_proves_each_first_outcome_to_a_wallet_of_ba
             let reference = text.parse::<ReferenceText>().unwrap().reference();
             Payment::new(reference, Action::Pay { receiver, amount: Amount(amount) })
         });
-        Ok(client.pay(&wallet.payer(client.light()).await?, &payments, None, |_| ()).await?)
+        let teller = Teller::of_payer(&client, wallet.payer(client.light()).await?);
+        Ok(teller.pay(&payments, Together::Alone.into()).await?)
     };
     let paid = block_on(repeat).unwrap();
     assert!(matches!(paid[..], [Paid::Before(_), Paid::Conflict(_), Paid::Now(_)]), "{paid:?}");

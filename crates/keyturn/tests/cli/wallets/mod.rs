@@ -3,6 +3,7 @@
 mod agreement;
 mod damage;
 mod dated;
+mod dispatches;
 mod duplicates;
 mod fates;
 mod files_of_payments;
@@ -33,6 +34,7 @@ mod verdicts;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use keyturn::localnet::{Init, Localnet};
+use keyturn_client::{Paid, PayOptions, Payment, Teller};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
@@ -222,4 +224,8 @@ fn a_failed_read_does_not_hide_that_a_rekey_was_overtaken() {
         assert!([code, "timeout"].iter().any(|it| report["error"]["code"] == *it), "{report}");
         assert!(report.to_string().contains("Keep every copy"), "{report}");
     }
+}
+
+pub async fn pay_one(teller: &Teller, payment: Payment) -> keyturn_client::Result<Paid> {
+    Ok(teller.pay(&[payment], PayOptions::default()).await?.remove(0))
 }

@@ -7,7 +7,9 @@ use keyturn::commands::block_on;
 use keyturn::localnet::Localnet;
 use keyturn_api::ErrorCode;
 use keyturn_chain::{Action, Amount, Details, format_time};
-use keyturn_client::{Answer, Client, Error, Paid, Payment, Payments, ReferenceText, Wallet};
+use keyturn_client::{
+    Answer, Client, Error, Paid, Payment, ReferenceText, Teller, Together, Wallet,
+};
 use keyturn_payments::period::now_ms;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -69,9 +71,11 @@ fn each_of_two_payments_under_one_reference_keeps_its_answer() {
     let (light, to) = (sandbox.light(&net), orders(&sandbox)("", 1)["to"].take());
     let (created, receiver) = (now_ms(), to.as_str().unwrap().parse().unwrap());
     let second = Payment {
-        reference: "A".parse::<ReferenceText>().unwrap().reference(),
-        action: Action::Pay { receiver, amount: Amount(1) },
         details: Details { created: Some(created), ..Details::NONE },
+        ..Payment::new(
+            "A".parse::<ReferenceText>().unwrap().reference(),
+            Action::Pay { receiver, amount: Amount(1) },
+        )
     };
     let sent = block_on(async {
         let payer = Wallet::open(&sandbox.path("bank"))?.payer(&light).await?;
@@ -182,17 +186,19 @@ fn no_signed_order_is_sent_once_its_reference_has_paid_with_another_time() {
     let (sandbox, net, _) = paid_long_ago();
     let (light, to) = (sandbox.light(&net), orders(&sandbox)("", 1)["to"].take());
     let payment = |name: &str| Payment {
-        reference: name.parse::<ReferenceText>().unwrap().reference(),
-        action: Action::Pay { receiver: to.as_str().unwrap().parse().unwrap(), amount: Amount(1) },
         details: Details { created: Some(now_ms()), ..Details::NONE },
+        ..Payment::new(
+            name.parse::<ReferenceText>().unwrap().reference(),
+            Action::Pay { receiver: to.as_str().unwrap().parse().unwrap(), amount: Amount(1) },
+        )
     };
     let list = &["B", "A"].map(payment);
     let paid = block_on(async {
         let payer = Wallet::open(&sandbox.path("bank"))?.payer(&light).await?;
         let bulk = Payment::orders(list, payer.account, light.last_valid(light.height()), 2);
         let signed = payer.sign(light.network(), bulk).await?;
-        let payments = Payments { list, former: &[], texts: &[], search: None };
-        Ok(Client::start(light).pay_signed(signed, payments, |_, _| ()).await?)
+        let teller = Teller::without_keys(&Client::start(light), payer.account);
+        Ok(teller.pay(list, Together::Signed(signed).into()).await?)
     });
     let paid = paid.unwrap();
     assert_eq!(balance(&sandbox), 999, "it is paid again");

@@ -4,7 +4,7 @@ use keyturn::commands::block_on;
 use keyturn::localnet::Init;
 use keyturn_api::{ErrorCode, paths};
 use keyturn_chain::{Action, Amount, Height, Order, Reference};
-use keyturn_client::{Client, Paid, Payment, Wallet};
+use keyturn_client::{Client, Paid, PayOptions, Payment, Search, Teller, Together, Wallet};
 use keyturn_crypto::ProtocolVersion;
 
 use super::{balance, edit_draft, shell, with_bank};
@@ -42,21 +42,21 @@ fn no_call_of_the_library_pays_a_reference_twice() {
     let action = Action::Pay { receiver: wallet.id, amount: Amount(1) };
     let rent = [Payment::new(Reference([7; 16]), action)];
     let light = || sandbox.light(&net);
-    let pay = |since| {
+    let pay = |options: PayOptions<'_>| {
         let pay = async {
             let client = Client::start(light());
-            let payer = wallet.payer(client.light()).await?;
-            Ok(client.pay(&payer, &rent, since, |_| ()).await?.remove(0))
+            let teller = Teller::of_payer(&client, wallet.payer(client.light()).await?);
+            Ok(teller.pay(&rent, options).await?.remove(0))
         };
         block_on(pay).unwrap()
     };
-    let Paid::Now(first) = pay(None) else { panic!("it was not paid") };
+    let Paid::Now(first) = pay(PayOptions::default()) else { panic!("it was not paid") };
     wait_blocks(&net, 0, 45);
-    assert_eq!(pay(Some(Height(height(&net, 0)))), Paid::Before(first));
-    assert_eq!(pay(None), Paid::Before(first));
-    let next =
-        async { Ok(wallet.next_payment(&light()).await?.send(rent[0].clone(), &[], None).await?) };
-    assert_eq!(block_on(next).unwrap(), Paid::Before(first));
+    let search = Some(&Search::since(Height(height(&net, 0))));
+    assert_eq!(pay(PayOptions { search, ..Together::Alone.into() }), Paid::Before(first));
+    for together in [Together::Shared, Together::Alone, Together::Whole] {
+        assert_eq!(pay(together.into()), Paid::Before(first));
+    }
 }
 
 #[test]

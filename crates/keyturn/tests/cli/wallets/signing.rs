@@ -36,15 +36,12 @@ fn drop_history(draft: &mut Value) {
 /// Signs the one bulk of `draft` into `signed`, as earlier releases did with no check.
 pub fn sign_unchecked(sandbox: &Sandbox, wallet: &str) {
     let (wallet, mut draft) = (sandbox.path(wallet), edit_draft(sandbox, |_| ()));
-    let payment = |line: &Value| Payment {
-        reference: line["reference"]
-            .as_str()
-            .unwrap()
-            .parse::<ReferenceText>()
-            .unwrap()
-            .reference(),
-        action: Action::Pay { receiver: field(line, "to"), amount: field(line, "amount") },
-        details: Default::default(),
+    let payment = |line: &Value| {
+        let text = line["reference"].as_str().unwrap().parse::<ReferenceText>().unwrap();
+        Payment::new(
+            text,
+            Action::Pay { receiver: field(line, "to"), amount: field(line, "amount") },
+        )
     };
     let payments: Vec<_> = draft["payments"].as_array().unwrap().iter().map(payment).collect();
     let orders =

@@ -7,7 +7,9 @@ use keyturn::commands::block_on;
 use keyturn::localnet::{Init, Localnet};
 use keyturn_api::{ErrorCode, JointProgress};
 use keyturn_chain::{AccountId, Action, Amount, Memo, Outcome, Reason, Reference};
-use keyturn_client::{Client, Error, Light, Options, Paid, Payment, ReferenceText, Teller, Wallet};
+use keyturn_client::{
+    Client, Error, Light, Options, Paid, Payment, ReferenceText, Teller, Together, Wallet,
+};
 use tokio::runtime::Builder;
 
 use super::{balance, with_bank};
@@ -15,6 +17,7 @@ use crate::operators::{activation, pass};
 use crate::paying::short_window;
 use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, quick, version_4, wait_blocks};
+use crate::wallets::pay_one;
 
 fn shop(sandbox: &Sandbox) -> AccountId {
     sandbox.ok("account show test:1")["id"].as_str().unwrap().parse().unwrap()
@@ -44,7 +47,8 @@ fn two_tellers_pay_each_reference_once_in_few_bulks_and_agree_on_its_outcome() {
     let shop = shop(&sandbox);
     block_on(async {
         let tellers = [teller(&sandbox, &net, "bank").await, teller(&sandbox, &net, "bank").await];
-        let four_times = (0..2400).map(|it| tellers[it % 2].pay(payment(shop, it as u128 / 4, 1)));
+        let four_times =
+            (0..2400).map(|it| pay_one(&tellers[it % 2], payment(shop, it as u128 / 4, 1)));
         for answers in join_all(four_times).await.chunks(4) {
             let record = |paid: &_| match paid {
                 Ok(Paid::Now(record) | Paid::Before(record)) => *record,
@@ -60,7 +64,7 @@ fn two_tellers_pay_each_reference_once_in_few_bulks_and_agree_on_its_outcome() {
         let to_nobody = payment(AccountId::default(), 602, 1);
         let mixed = [payment(shop, 600, 1), payment(shop, 600, 2), unfit, to_nobody];
         let mixed = mixed.into_iter().chain([payment(shop, 0, 1), payment(shop, 1, 2)]);
-        let answers = join_all(mixed.map(|it| tellers[0].pay(it))).await;
+        let answers = join_all(mixed.map(|it| pay_one(&tellers[0], it))).await;
         let [Ok(Paid::Now(new)), Ok(Paid::Conflict(first)), Err(Error::Unfit(_)), rest @ ..] =
             &answers[..]
         else {
@@ -77,17 +81,15 @@ fn two_tellers_pay_each_reference_once_in_few_bulks_and_agree_on_its_outcome() {
 }
 
 #[test]
-fn concurrent_calls_of_a_client_share_their_requests() {
+fn concurrent_calls_of_a_teller_share_their_requests() {
     let (sandbox, net) = with_bank(&quick(1));
     let (shop, wallet) = (shop(&sandbox), Wallet::open(&sandbox.path("bank")).unwrap());
     let relay = Relay::new(&net.network.apis()[0], "none", Fault::Hang);
     block_on(async {
         let light = light_of(&net, &relay);
         let (payer, client) = (wallet.payer(&light).await?, Client::start(light));
-        let pay = async |number| {
-            let list = [payment(shop, number, 1)];
-            client.pay(&payer, &list, None, |_| ()).await.map(|mut paid| paid.remove(0))
-        };
+        let teller = Teller::of_payer(&client, payer);
+        let pay = |number| pay_one(&teller, payment(shop, number, 1));
         assert!(join_all((0..1000).map(pay)).await.iter().all(is_settled_now));
         Ok(())
     })
@@ -113,18 +115,18 @@ fn a_teller_goes_on_through_the_raise_both_migrations_a_rekey_and_the_death_of_a
     for (number, step) in (0..).zip(steps) {
         step();
         // So many that it comes to hold its earlier references in memory.
-        let own =
-            (0..400).map(|it| teller.pay(payment(teller.account(), (number + 1) * 400 + it, 1)));
+        let own = (0..400)
+            .map(|it| pay_one(&teller, payment(teller.account(), (number + 1) * 400 + it, 1)));
         assert!(runtime.block_on(join_all(own)).iter().all(is_settled_now), "{number}");
-        let so_far = (0..10 * (number + 1)).map(|it| teller.pay(payment(shop, it, 1)));
+        let so_far = (0..10 * (number + 1)).map(|it| pay_one(&teller, payment(shop, it, 1)));
         let answers = runtime.block_on(join_all(so_far));
         let (old, new) = answers.split_at(answers.len() - 10);
         assert!(old.iter().all(|it| matches!(it, Ok(Paid::Before(_)))), "{number}: {old:?}");
         assert!(new.iter().all(is_settled_now), "{number}: {new:?}");
 
         let text: ReferenceText = "rent".parse().unwrap();
-        let rent = Payment { reference: text.reference(), ..payment(shop, 0, 1) };
-        let rent = runtime.block_on(teller.pay_as(rent, &text));
+        let rent = Payment { name: text.into(), ..payment(shop, 0, 1) };
+        let rent = runtime.block_on(pay_one(&teller, rent));
         assert!(matches!(rent, Ok(Paid::Before(_))), "{number}: {rent:?}");
     }
     assert_eq!(balance(&sandbox), 939);
@@ -149,8 +151,9 @@ fn a_teller_that_has_not_heard_of_the_raise_still_pays_with_a_memo() {
         payment
     });
     let list = [second, third];
-    let (one, both) =
-        runtime.block_on(async { tokio::join!(single.pay(first), atomic.pay_atomically(&list)) });
+    let (one, both) = runtime.block_on(async {
+        tokio::join!(pay_one(&single, first), atomic.pay(&list, Together::Whole.into()))
+    });
     assert!(is_settled_now(&one) && both.is_ok(), "{one:?} {both:?}");
     assert_eq!(balance(&sandbox), 997);
 }
@@ -168,7 +171,7 @@ fn a_dated_payment_that_is_old_early_or_has_a_rival_fails_only_itself() {
         let pay = |&(number, created): &(u128, u64)| {
             let mut payment = payment(shop, number, 1);
             payment.details.created = Some(created);
-            teller.pay(payment)
+            pay_one(&teller, payment)
         };
         runtime.block_on(join_all(payments.iter().map(pay)))
     };
@@ -199,7 +202,7 @@ fn an_idle_teller_streams_no_certificates_and_still_pays_windows_later() {
     let teller = runtime.block_on(open).unwrap();
     let later = teller.light().height() + 45;
     crate::support::until("it has verified a later block", || teller.light().height() > later);
-    assert!(is_settled_now(&runtime.block_on(teller.pay(payment(shop, 0, 1)))));
+    assert!(is_settled_now(&runtime.block_on(pay_one(&teller, payment(shop, 0, 1)))));
     let streams = relay.requests("/v1/commits");
     assert!(streams.iter().all(|it| it.contains("certificates=false")), "{streams:?}");
 }
@@ -219,7 +222,7 @@ fn a_refusal_of_one_payment_is_not_given_to_the_others_of_its_bulk() {
         let client = Client::start(light_of(&net, &relay));
         let payer = wallet.payer(client.light()).await?;
         let list = [0, 1].map(|number| payment(shop, number, 1));
-        Ok(client.pay(&payer, &list, None, |_| ()).await?)
+        Ok(Teller::of_payer(&client, payer).pay(&list, Together::Alone.into()).await?)
     });
     let answers = answers.unwrap();
     assert!(matches!(answers[..], [Paid::Refused(_), Paid::Now(_)]), "{answers:?}");

@@ -12,7 +12,9 @@ use keyturn::localnet::Localnet;
 use keyturn::output::progress;
 use keyturn::test_accounts::TestAccounts;
 use keyturn_chain::{AccountId, Action, Amount, Checkpoint, Outcome, Reference, encode};
-use keyturn_client::{AccountFile, Client, Light, Options, Paid, Payer, Payment, Wallet};
+use keyturn_client::{
+    AccountFile, Client, Light, Options, Paid, Payer, Payment, Teller, Together, Wallet,
+};
 use keyturn_crypto::Suite;
 use serde::Serialize;
 
@@ -120,7 +122,9 @@ async fn pay(
 ) -> Result<()> {
     let payment = |action| Payment::new(Reference(rand::random()), action);
     let payments: Vec<_> = actions.into_iter().map(payment).collect();
-    for paid in client.pay(payer, &payments, None, |_| ()).await? {
+    for paid in
+        Teller::of_payer(client, payer.clone()).pay(&payments, Together::Alone.into()).await?
+    {
         let is_settled = matches!(&paid, Paid::Now(record) if record.outcome == Outcome::Settled);
         ensure!(is_settled, "a payment was not settled: {paid:?}");
     }

@@ -6,8 +6,10 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, bail, ensure};
 use keyturn::failure::Result;
 use keyturn::files;
-use keyturn_chain::{Action, Amount, Checkpoint, Height};
-use keyturn_client::{Light, Options, Paid, Payment, ReferenceText, Wallet};
+use keyturn_chain::{Action, Amount, Checkpoint};
+use keyturn_client::{
+    Client, Light, Options, Paid, Payment, ReferenceText, Teller, Together, Wallet,
+};
 
 pub enum Program {
     CommandLine(PathBuf),
@@ -79,8 +81,12 @@ impl Task<'_> {
         };
         let reference = reference.parse::<ReferenceText>().map_err(anyhow::Error::msg)?.reference();
         let action = Action::Pay { receiver: wallet.id, amount: Amount(1) };
-        let next = wallet.next_payment(&light).await?;
-        match next.send(Payment::new(reference, action), &[], Some(Height::GENESIS)).await? {
+        let teller = Teller::open(&Client::start_briefly(light), wallet).await?;
+        match teller
+            .pay(&[Payment::new(reference, action)], Together::Alone.into())
+            .await?
+            .remove(0)
+        {
             Paid::Now(_) => Ok(()),
             other => bail!("the payment was not made: {other:?}"),
         }

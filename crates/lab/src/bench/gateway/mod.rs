@@ -14,7 +14,7 @@ use keyturn::output::{Report, progress};
 use keyturn::test_accounts::TestAccounts;
 use keyturn_chain::control::{Change, Parameter};
 use keyturn_chain::{Action, Amount, Details, Outcome, Reference};
-use keyturn_client::{Client, Light, Options, Paid, Payment, Wallet};
+use keyturn_client::{Client, Light, Options, Paid, Payment, Teller, Together, Wallet};
 use keyturn_crypto::Suite;
 use serde::Serialize;
 
@@ -196,15 +196,18 @@ impl Args {
             Light::with_options(localnet.genesis()?, None, &localnet.network.apis(), options)?;
         let payer = Wallet::open(&localnet.dir.join("bank0"))?.payer(&light).await?;
         let (client, receiver) = (Client::start(light), TestAccounts::read(&localnet.dir)?.id(1));
+        let teller = Teller::of_payer(&client, payer);
         for made in (0..self.earlier).step_by(EARLIER_AT_ONCE) {
             let created = Some(client.light().tip().await?.time_ms).filter(|_| self.dated);
             let payment = |_| Payment {
-                reference: Reference(rand::random()),
-                action: Action::Pay { receiver, amount: Amount(1) },
                 details: Details { created, ..Details::NONE },
+                ..Payment::new(
+                    Reference(rand::random()),
+                    Action::Pay { receiver, amount: Amount(1) },
+                )
             };
             let list = Vec::from_iter((made..self.earlier).take(EARLIER_AT_ONCE).map(payment));
-            for paid in client.pay(&payer, &list, None, |_| ()).await? {
+            for paid in teller.pay(&list, Together::Alone.into()).await? {
                 let is_settled = matches!(paid, Paid::Now(it) if it.outcome == Outcome::Settled);
                 anyhow::ensure!(is_settled, "an earlier payment ended as {paid:?}");
             }

@@ -1,0 +1,141 @@
+//! Which payments share a signature.
+
+use itertools::Itertools;
+use keyturn_chain::{AccountId, Action, Height, Item, Order, Sealer, Transfer};
+use keyturn_crypto::{Hash, ProtocolVersion, Rule};
+
+use super::Payment;
+use crate::{Error, Result};
+
+/// Any account's signatures fit in the other half.
+const DISPATCH_BYTES: usize = Transfer::MAX_BYTES / 2;
+/// More than a member takes with the longest details, and than sealing adds to a letter or a receiver.
+const MEMBER_BYTES: usize = 360;
+const CAPSULE_BYTES: usize = 40 + keyturn_chain::Dispatch::MAX_ENCAPSULATION_BYTES;
+
+impl Payment {
+    /// Orders whose members are `payments`, in bulks of up to `bulk_size`. They have no deadline and no letter.
+    pub fn orders<'a>(
+        payments: impl IntoIterator<Item = &'a Self>,
+        sender: AccountId,
+        last_valid: Height,
+        bulk_size: usize,
+    ) -> Vec<Order> {
+        let singles: Vec<_> = payments.into_iter().map(|it| it.order(sender, last_valid)).collect();
+        let alike =
+            singles.chunk_by(|one, next| one.payment().is_some() && next.payment().is_some());
+        let join = |orders: &[Order]| {
+            let members: Vec<_> = orders.iter().filter_map(Order::payment).collect();
+            Order::bulk(sender, last_valid, &members).unwrap_or_else(|| orders[0].clone())
+        };
+        alike.flat_map(|orders| orders.chunks(bulk_size)).map(join).collect()
+    }
+
+    /// The atomic bulk whose members are `payments`. `None` if there are none.
+    ///
+    /// # Panics
+    /// Unless each is a `Pay` or an `Accept`.
+    pub fn atomic_order<'a>(
+        payments: impl IntoIterator<Item = &'a Self>,
+        sender: AccountId,
+        last_valid: Height,
+    ) -> Option<Order> {
+        let step = |it: &Self| it.order(sender, last_valid).step().expect("each is a leg");
+        Order::atomic(sender, last_valid, &Vec::from_iter(payments.into_iter().map(step)))
+    }
+
+    fn fits_a_dispatch(&self) -> bool {
+        self.is_timed() || matches!(self.action, Action::Cancel | Action::End(_) | Action::Amend(_))
+    }
+
+    pub(super) fn is_timed(&self) -> bool {
+        matches!(self.action, Action::Pay { .. } | Action::Hold { .. } | Action::Message(_))
+    }
+
+    /// The receiver of its letter.
+    fn addressee(&self) -> Option<(AccountId, &super::Letter)> {
+        let Action::Message(message) = &self.action else { return None };
+        Some((message.receiver, self.letter.as_ref().expect("a message has a letter")))
+    }
+}
+
+/// What all orders of one attempt share.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Packing {
+    pub network: Hash,
+    pub version: ProtocolVersion,
+    pub sender: AccountId,
+    pub last_valid: Height,
+}
+
+impl Packing {
+    /// Few orders whose members are `payments`, in order. It seals their letters.
+    pub fn orders(self, mut payments: &[Payment]) -> Result<Vec<Order>> {
+        let Self { sender, last_valid, version, .. } = self;
+        if !version.has(Rule::CreditTransfers) {
+            let size = if version.has(Rule::Bulks) { Order::MAX_MEMBERS } else { 1 };
+            return Ok(Payment::orders(payments, sender, last_valid, size));
+        }
+        let mut orders = Vec::new();
+        while let Some(some) =
+            payments.split_off(..fitting(payments).max(1)).filter(|it| !it.is_empty())
+        {
+            // A bulk takes fewer bytes.
+            let is_plain = |it: &Payment| {
+                (it.deadline.is_none() || !it.is_timed())
+                    && it.letter.is_none()
+                    && (some.len() == 1 || matches!(it.action, Action::Pay { .. }))
+            };
+            match some.iter().all(is_plain) {
+                true => orders.extend(Payment::orders(some, sender, last_valid, some.len())),
+                false => orders.push(self.dispatch(some)?),
+            }
+        }
+        Ok(orders)
+    }
+
+    fn dispatch(self, payments: &[Payment]) -> Result<Order> {
+        let Self { network, sender, last_valid, .. } = self;
+        let sealer = |(receiver, letter): (AccountId, &super::Letter)| {
+            let sealer = Sealer::new(&letter.key, network, sender, receiver);
+            Ok((receiver, sealer.ok_or(Error::Unfit("the receiver's message key is unusable"))?))
+        };
+        let addressees = payments.iter().filter_map(Payment::addressee).unique_by(|it| it.0);
+        let sealers = addressees.map(sealer).collect::<Result<Vec<_>>>()?;
+        let item = |payment: &Payment| {
+            let mut item = Item::from(payment.order(sender, last_valid));
+            item.part.deadline = payment.deadline.filter(|_| payment.is_timed());
+            if let (Action::Message(message), Some(letter)) = (&payment.action, &payment.letter) {
+                let (_, sealer) =
+                    sealers.iter().find(|it| it.0 == message.receiver).expect("each has one");
+                item.part.ciphertext =
+                    Some(sealer.seal(item.reference, message.commitment, &letter.plaintext));
+            }
+            item
+        };
+        let capsules = sealers.iter().map(|(_, sealer)| sealer.capsule()).collect();
+        let order = Order::dispatch(sender, last_valid, payments.iter().map(item), capsules);
+        Ok(order.expect("each fits a dispatch"))
+    }
+}
+
+/// How many of the first of `payments` one dispatch can take. It has only one key for each receiver.
+fn fitting(payments: &[Payment]) -> usize {
+    let (mut bytes, mut keys) = (0, Vec::new());
+    let fits = |payment: &&Payment| {
+        bytes += MEMBER_BYTES;
+        if let Some((receiver, letter)) = payment.addressee() {
+            bytes += letter.plaintext.len();
+            match keys.iter().find(|(other, _)| *other == receiver) {
+                Some((_, key)) if *key != letter.key => return false,
+                Some(_) => {}
+                None => {
+                    bytes += CAPSULE_BYTES;
+                    keys.push((receiver, letter.key.clone()));
+                }
+            }
+        }
+        payment.fits_a_dispatch() && bytes <= DISPATCH_BYTES
+    };
+    payments.iter().take(Order::MAX_MEMBERS).take_while(fits).count()
+}
