@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// They are signed and public, and show in receipts and statements.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshDeserialize)]
 pub struct Details {
     /// Milliseconds since 1970. With the sender and the reference, it names a dated account's
     /// payment, so every attempt at that payment must have the same.
@@ -20,6 +20,15 @@ impl Details {
     #[inline]
     pub fn is_none(&self) -> bool {
         self.created.is_none() && self.memo.is_empty()
+    }
+}
+
+/// A derived one is not inlined, and each payment has four.
+impl BorshSerialize for Details {
+    #[inline(always)]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.created.serialize(writer)?;
+        self.memo.serialize(writer)
     }
 }
 
@@ -59,14 +68,15 @@ impl BorshSerialize for Memo {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         writer.write_all(&[self.as_bytes().len() as u8])?;
-        writer.write_all(self.as_bytes())
+        self.0.as_ref().map_or(Ok(()), |bytes| writer.write_all(bytes))
     }
 }
 
 impl BorshDeserialize for Memo {
     #[inline]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut bytes = vec![0; u8::deserialize_reader(reader)?.into()];
+        let len @ 1.. = u8::deserialize_reader(reader)? else { return Ok(Self(None)) };
+        let mut bytes = vec![0; len.into()];
         reader.read_exact(&mut bytes)?;
         Self::new(&bytes).map_err(io::Error::other)
     }

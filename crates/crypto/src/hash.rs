@@ -56,6 +56,15 @@ impl Hash {
         })
     }
 
+    /// [`Self::of`], for a value of many short fields. They are gathered in `scratch` first.
+    #[inline]
+    pub fn of_short<T: BorshSerialize>(domain: Domain, value: &T, scratch: &mut Vec<u8>) -> Self {
+        scratch.clear();
+        let written = domain.write(scratch).and_then(|()| value.serialize(scratch));
+        written.expect("a vector takes every write");
+        Self::raw(scratch)
+    }
+
     /// The hash of one prefix byte and `value`'s canonical encoding, as Merkle trees need it.
     pub fn prefixed<T: BorshSerialize + ?Sized>(prefix: u8, value: &T) -> Self {
         Self::written(|hasher| (prefix, value).serialize(hasher))

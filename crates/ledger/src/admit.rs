@@ -96,7 +96,7 @@ impl State {
     /// The quick part of [`Self::admit`], for a caller that holds a lock on the state.
     pub fn admit_many<'a>(&self, transfers: impl IntoIterator<Item = &'a Transfer>) -> Admitting {
         let transfers = Vec::from_iter(transfers);
-        let mut gated = self.gate(&transfers);
+        let mut gated = self.gate(transfers.iter().copied());
         for (transfer, gated) in transfers.iter().zip(&mut gated) {
             let outlives = |outcome| Refusal::OutlivesHold { outcome };
             let refusal = self.outlived_hold(&transfer.order, gated).map(outlives);

@@ -1,84 +1,111 @@
-//! Prepares payments for settlement, once the gate and the signature checks have passed them.
+//! What is known of transfers before a block orders them: that they are cleared, and their hashes.
 
-use keyturn_chain::{AccountId, LogKey, Order, TransferId};
+use std::ops::Range;
+use std::sync::OnceLock;
 
+use keyturn_chain::{Amount, Order, Outcome, Reference, Transfer, TransferId, merkle};
+use keyturn_crypto::Hash;
+
+use crate::State;
 use crate::gate::Gated;
-use crate::{State, parallel};
+use crate::references::Stamp;
 
-/// Ids are hashed in groups of this many, whose orders still fit in the processor's cache.
-const CLEARED_AT_A_TIME: usize = 256;
+/// So few that their orders stay in the cache between being listed and being hashed.
+const STRETCH_MEMBERS: usize = 512;
 
-/// A member of a transfer that its sender authorized, inside its window and with a reference that
-/// no earlier block holds.
-#[derive(Debug, Clone, Copy)]
+/// A transfer that its sender authorized and that is inside its window. No earlier block holds the
+/// reference of any member that is not `dropped`.
+#[derive(Debug, Clone)]
 pub(crate) struct Cleared {
-    pub id: TransferId,
-    pub held: LogKey,
-    /// Most likely the number of a payment's receiver. Settlement checks that, since it has to
-    /// fetch the account anyway.
-    pub receiver: Option<u32>,
+    /// The number of its sender.
+    pub sender: u32,
+    /// Its sender's [room in the log](crate::gate::Sender::log_room).
+    pub log_room: u32,
     /// Whether the new keys' proof is valid, if the order has one.
     pub proved: bool,
-    /// Its sender's [room in the log](crate::gate::Sender::log_room), if it is lasting.
-    pub log_room: Option<u32>,
-}
-
-/// A transfer's order, and what the gate and its signatures made of it.
-pub(crate) struct Judged<'a> {
-    pub order: &'a Order,
-    pub gated: &'a Gated,
-    /// `None` unless its sender signed it. Otherwise, whether any proof of new keys is valid.
-    pub proved: Option<bool>,
+    /// The places of those members, in order.
+    pub dropped: Box<[u32]>,
+    /// That of the references which it has passed.
+    pub stamp: Stamp,
 }
 
 impl State {
-    /// Sets each member's place in `cleared`, to `None` if it is dropped. A place that was filled
-    /// under an earlier state keeps its id, which saves hashing the order again.
-    pub(crate) fn clear<'a, 'c>(
-        &self,
-        transfers: impl Iterator<Item = Judged<'a>>,
-        mut cleared: impl Iterator<Item = &'c mut Option<Cleared>>,
-    ) {
-        let mut new = Vec::with_capacity(transfers.size_hint().0);
-        for Judged { order, gated, proved } in transfers {
-            let authorized = gated.sender.as_ref().ok().zip(proved);
-            for (index, reference) in order.references().enumerate() {
-                let place = cleared.next().expect("each member has a place");
-                let Some((sender, proved)) = authorized.filter(|_| gated.dropped(index).is_none())
-                else {
-                    *place = None;
-                    continue;
-                };
-                let held = LogKey { sender: sender.number, reference };
-                let log_room = order.is_lasting(index).then_some(sender.log_room);
-                if let Some(known) = place {
-                    (known.held, known.proved, known.log_room) = (held, proved, log_room);
-                    continue;
-                }
-                let blank =
-                    Cleared { id: TransferId::default(), held, receiver: None, proved, log_room };
-                new.push((order, index, place.insert(blank)));
-            }
-        }
-        let count = new.len();
-        parallel::for_each(count, new.chunks_mut(CLEARED_AT_A_TIME).collect(), |some| {
-            self.fill_in(some)
-        });
-    }
-
-    /// Gives their ids and receivers to new members, each named by its order and its place there.
-    fn fill_in(&self, new: &mut [(&Order, usize, &mut Cleared)]) {
-        let orders: Vec<_> = new.iter().map(|(order, index, _)| order.member(*index)).collect();
-        let receivers = self.accounts.guesses(orders.iter().map(receiver_or_sender));
-        for (((.., cleared), id), receiver) in
-            new.iter_mut().zip(Order::ids(orders.iter())).zip(receivers)
-        {
-            (cleared.id, cleared.receiver) = (id, receiver);
-        }
+    /// `proved` is `None` unless its sender signed the transfer. Otherwise it says whether any proof of
+    /// new keys is valid.
+    #[inline]
+    pub(crate) fn clear<K>(&self, gated: &Gated<K>, proved: Option<bool>) -> Option<Cleared> {
+        let (sender, proved) = gated.sender.as_ref().ok().zip(proved)?;
+        let (dropped, stamp) = (gated.dropped_places().collect(), self.references.stamp());
+        Some(Cleared { sender: sender.number, log_room: sender.log_room, proved, dropped, stamp })
     }
 }
 
-/// Only a payment has a receiver to look up.
-fn receiver_or_sender(order: &Order) -> &AccountId {
-    order.pays(0).map_or(&order.sender, |(receiver, _)| receiver)
+/// Neighbours in a list of transfers, which one core takes at a time.
+#[derive(Debug)]
+pub(crate) struct Stretch {
+    pub positions: Range<usize>,
+    pub members: usize,
+    hashes: OnceLock<MemberHashes>,
+}
+
+/// One of each for each member. They depend on no state and on no order.
+#[derive(Debug)]
+pub(crate) struct MemberHashes {
+    pub gists: Vec<Gist>,
+    /// Its leaf in a body from protocol version 3, if it settles.
+    pub settled_leaves: Vec<Hash>,
+}
+
+/// What the entries of a plain payment have of its order, but for the accounts. A receiver's entries lie
+/// all over a block, so this is one line of the cache.
+#[derive(Debug, Clone, Copy)]
+#[repr(align(64))]
+pub(crate) struct Gist {
+    pub id: TransferId,
+    pub reference: Reference,
+    /// What it pays, if it is a payment.
+    pub amount: Amount,
+    /// Its `created`, or 0. The gate passes none that is 0.
+    pub created: u64,
+}
+
+impl Gist {
+    /// None of `orders` may be a bulk.
+    pub fn of_each<'a>(orders: impl Iterator<Item = &'a Order> + Clone) -> Vec<Self> {
+        let gist = |(order, id): (&Order, _)| Self {
+            id,
+            reference: order.reference,
+            amount: order.pays(0).map_or(Amount(0), |(_, amount)| amount),
+            created: order.details.created.unwrap_or(0),
+        };
+        orders.clone().zip(Order::ids(orders)).map(gist).collect()
+    }
+}
+
+impl Stretch {
+    pub fn all_of(transfers: &[Transfer]) -> Vec<Self> {
+        let mut all = Vec::<Self>::new();
+        for (at, transfer) in transfers.iter().enumerate() {
+            let members = transfer.order.member_count();
+            match all.last_mut().filter(|last| last.members + members <= STRETCH_MEMBERS) {
+                Some(last) => (last.positions.end, last.members) = (at + 1, last.members + members),
+                None => all.push(Self { positions: at..at + 1, members, hashes: OnceLock::new() }),
+            }
+        }
+        all
+    }
+
+    /// It hashes only the first time. `all` is the list of which it is a stretch.
+    pub fn hashes(&self, all: &[Transfer]) -> &MemberHashes {
+        self.hashes.get_or_init(|| {
+            let mut listed = Vec::with_capacity(self.members);
+            for Transfer { order, .. } in &all[self.positions.clone()] {
+                listed.extend(order.members().map(Transfer::bare));
+            }
+            MemberHashes {
+                gists: Gist::of_each(listed.iter().map(|it| &it.order)),
+                settled_leaves: merkle::leaves(listed.iter().map(|it| (it, Outcome::Settled))),
+            }
+        })
+    }
 }

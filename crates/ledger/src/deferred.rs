@@ -4,7 +4,7 @@ use keyturn_chain::{Body, Header, Height, LogEntry, Round};
 
 use crate::execute::{Results, Setting};
 use crate::settle::RunningHashes;
-use crate::{Log, Mismatch, State, StateSize};
+use crate::{Log, Mismatch, State, StateSize, trees};
 
 /// A state that has taken in bodies without their headers, and can be had only by matching a header's root.
 ///
@@ -51,7 +51,8 @@ impl Redo {
     /// Takes in the next body, whose header records `round`, and gives what that adds to the log. Those
     /// entries are right only if [`Self::finish`] then succeeds.
     pub fn add(&mut self, round: Round, body: &Body) -> Vec<LogEntry> {
-        let (verdict, writes) = self.state.settle_listed(body, RunningHashes::Trusted);
+        let gists = trees::gists(&body.transfers);
+        let (verdict, writes) = self.state.settle_listed(body, &gists, RunningHashes::Trusted);
         self.verdict = self.verdict.and(verdict);
         let Results { trace, effect: (changes, ()), .. } =
             self.state.changes(Setting::of(round, body), writes, |_| ());

@@ -7,20 +7,21 @@ use keyturn_chain::control::{Control, Ruling};
 use keyturn_chain::merkle::Levels;
 use keyturn_chain::{
     Amount, Body, Committee, Contents, EpochCursor, Header, LogEntry, Round, StateSummary,
-    StoredHeader, TransferId, Tree,
+    StoredHeader, TransferId,
 };
-use keyturn_crypto::Hash;
+use keyturn_crypto::{Hash, ProtocolVersion};
 use keyturn_governance::Governance;
 
 use crate::clock::Clock;
-use crate::listing::Listing;
+use crate::pre_verify::Prepared;
 use crate::registers::Registers;
 use crate::rules::converted_stretches;
-use crate::settle::{Form, Trace, Writes};
+use crate::settle::{Form, Outcomes, Trace, Writes};
 use crate::simulation::{self, ExecutionKey};
+use crate::trees::Subtrees;
 use crate::{
-    Log, Mismatch, PreVerified, State, Verifying, accounts, assets, holds, parallel, references,
-    trees,
+    Log, Mismatch, PreVerified, State, Verdicts, Verifying, accounts, assets, holds, listing,
+    parallel, references, trees,
 };
 
 /// A block that has been executed, and has not yet changed the state.
@@ -35,6 +36,22 @@ pub struct Execution {
     /// What it adds to the log.
     pub logged: Arc<Vec<LogEntry>>,
     pub(crate) transition: Transition,
+}
+
+/// A block that has its header. Listing its body takes more time, for which no vote need wait.
+#[derive(Debug, Clone)]
+pub struct Concluded {
+    /// While anything is `unlisted`, it has no ids and no paths, and its body has no transfers and no witnesses.
+    execution: Execution,
+    unlisted: Option<Unlisted>,
+}
+
+#[derive(Debug, Clone)]
+struct Unlisted {
+    version: ProtocolVersion,
+    batches: Vec<PreVerified>,
+    outcomes: Outcomes,
+    subtrees: Subtrees,
 }
 
 /// All that a block changes.
@@ -125,6 +142,59 @@ impl Execution {
     }
 }
 
+impl Concluded {
+    /// As [`Execution::round`].
+    pub fn round(&self) -> Round {
+        self.execution.round()
+    }
+
+    pub fn contents(&self) -> &Contents {
+        &self.execution.contents
+    }
+
+    /// As [`Execution::header`].
+    pub fn header(&self, cursor: &EpochCursor) -> Header {
+        self.execution.header(cursor)
+    }
+
+    /// As [`State::retime`].
+    pub fn retime(self, state: &State, clock_ms: u64) -> Option<Self> {
+        Some(Self { execution: state.retime(self.execution, clock_ms)?, ..self })
+    }
+
+    /// Lists the body, unless that is done.
+    pub fn finish(self) -> Execution {
+        let Self { mut execution, unlisted } = self;
+        let Some(Unlisted { version, batches, outcomes, subtrees }) = unlisted else {
+            return execution;
+        };
+        let (body, count) =
+            (Arc::make_mut(&mut execution.body), execution.contents.transfers.size as usize);
+        let transfers = batches.iter().flat_map(|it| &it.batch().transfers);
+        let offered = listing::offered(transfers, &outcomes.each);
+        body.transfers.reserve_exact(count);
+        listing::list(version, offered.clone(), &mut body.transfers);
+        body.witnesses = listing::witnesses(version, offered);
+        let bytes = batches.iter().map(|it| it.batch().bytes() as usize).sum();
+        listing::let_go_of_batches(&mut body.witnesses, bytes);
+        let mut ids = Vec::with_capacity(count);
+        for stretch in Prepared::all_of(&batches) {
+            let all = stretch.hashes().into_iter().flat_map(|it| &it.gists);
+            let each = all.zip(&outcomes.each[stretch.places]);
+            ids.extend(each.filter_map(|(gist, outcome)| outcome.map(|_| gist.id)));
+        }
+        body.transfers.extend(outcomes.expiries);
+        ids.extend(outcomes.expiry_gists.iter().map(|gist| gist.id));
+        Execution { ids: Arc::new(ids), paths: Arc::new(subtrees.join()), ..execution }
+    }
+}
+
+impl From<Execution> for Concluded {
+    fn from(execution: Execution) -> Self {
+        Self { execution, unlisted: None }
+    }
+}
+
 impl State {
     /// Executes a new block at the open height, first proposed in `round`. No content of a batch
     /// makes it fail: what is not fit is dropped.
@@ -138,15 +208,25 @@ impl State {
         batches_hash: Hash,
         batches: &[PreVerified],
     ) -> Execution {
+        self.execute_for_header(round, clock_ms, batches_hash, batches).finish()
+    }
+
+    /// As much of [`Self::execute`] as the header needs.
+    pub fn execute_for_header(
+        &self,
+        round: Round,
+        clock_ms: u64,
+        batches_hash: Hash,
+        batches: &[PreVerified],
+    ) -> Concluded {
         let is_answered = batches.iter().all(|batch| batch.query(self).is_none());
         assert!(is_answered, "no reference counts as free without a look-up");
-        let execute = || {
-            let batches = self.finish_pre_verifying(batches, Verifying::run);
-            self.execute_batches(round, clock_ms, batches_hash, &batches)
-        };
+        let execute =
+            || self.execute_batches(round, clock_ms, batches_hash, (batches, Verifying::run));
         let Some(hooks) = simulation::hooks() else { return execute() };
         let key = ExecutionKey { state_root: self.root(), round, batches: batches_hash };
-        self.retime((hooks.share)(key, &execute), clock_ms).unwrap_or_else(execute)
+        let shared = (hooks.share)(key, &|| execute().finish());
+        self.retime(shared, clock_ms).map_or_else(execute, Concluded::from)
     }
 
     /// As [`Self::execute`], but it takes each signature that has no verdict yet for valid, and needs
@@ -158,59 +238,65 @@ impl State {
         batches_hash: Hash,
         batches: &[PreVerified],
     ) -> Execution {
-        let batches = self.finish_pre_verifying(batches, Verifying::trust);
-        self.execute_batches(round, clock_ms, batches_hash, &batches)
+        self.execute_batches(round, clock_ms, batches_hash, (batches, Verifying::trust)).finish()
     }
 
-    /// This very state must have looked at all of `batches`.
+    /// `judge` gives the verdicts that `batches` lack.
     fn execute_batches(
         &self,
         round: Round,
         clock_ms: u64,
         batches_hash: Hash,
-        batches: &[PreVerified],
-    ) -> Execution {
-        let offered = || batches.iter().flat_map(PreVerified::transfers);
-        let cleared: Vec<_> = batches.iter().map(PreVerified::cleared).collect();
-        let orders = offered().map(|(transfer, _)| &transfer.order);
-        let (outcomes, mut writes) = self.settle((Form::Signed, clock_ms), orders, &cleared);
-        let expiries = std::mem::take(&mut writes.trace.expiries);
+        (batches, judge): (&[PreVerified], fn(Verifying) -> Verdicts),
+    ) -> Concluded {
+        let batches = self.finish_pre_verifying(batches, judge);
+        let count = batches.iter().map(|it| it.batch().members()).sum();
+        let (version, stretches) = (self.committee().version, Prepared::all_of(&batches));
         let controls = batches.iter().flat_map(|pre_verified| &pre_verified.batch().controls);
-        let (version, count) = (self.committee().version, outcomes.len());
-        let conclude = || {
-            let results =
-                self.conclude(Setting { round, clock_ms, controls: controls.collect() }, writes);
-            (trees::tree(&results.trace.postings), results)
-        };
-        let list = || {
-            let mut listing = Listing::new(version, offered(), &outcomes);
-            listing.let_go_of_batches(batches.iter().map(|it| it.batch().bytes() as usize).sum());
-            listing.transfers.extend(expiries);
-            (trees::levels(&listing.transfers), listing.witness_tree(), listing)
-        };
-        let ((posting_tree, results), (paths, witness_tree, listing)) =
-            parallel::join(count, conclude, list);
-        let Results { controls, trace: Trace { postings, ids, logged, .. }, effect: transition } =
-            results;
-        let Listing { transfers, witnesses, enclosures, .. } = listing;
+        let setting = Setting { round, clock_ms, controls: controls.collect() };
+        let ((results, posting_tree), (subtrees, witness_tree), enclosures, outcomes) =
+            parallel::within(count, || {
+                let jobs = stretches.iter().collect();
+                let mut rows = parallel::map_jobs(count, jobs, |it| it.row(self));
+                let (outcomes, settled) = self.settle((Form::Signed, clock_ms), &mut rows, count);
+                let conclude = || {
+                    let mut writes = settled.writes(&outcomes);
+                    let postings = std::mem::take(&mut writes.trace.postings);
+                    let (mut results, tree) = parallel::join(
+                        count,
+                        || self.conclude(setting, writes),
+                        || trees::tree(&postings),
+                    );
+                    results.trace.postings = postings;
+                    (results, tree)
+                };
+                let list = || {
+                    let transfers = batches.iter().flat_map(|it| &it.batch().transfers);
+                    let enclosures =
+                        listing::enclosures(listing::offered(transfers, &outcomes.each));
+                    (listing::trees(version, &stretches, &outcomes), enclosures)
+                };
+                let (concluded, (trees, enclosures)) = parallel::join(count, conclude, list);
+                (concluded, trees, enclosures, outcomes)
+            });
+        let Results { controls, trace: Trace { postings, logged }, effect: transition } = results;
         let body = Body {
             clock_ms,
             batches: batches_hash,
-            witnesses,
             enclosures,
             controls,
-            transfers,
             postings,
+            ..Body::default()
         };
-        let contents = body.contents_with(Tree::over(&paths), witness_tree, posting_tree);
-        Execution {
+        let execution = Execution {
+            contents: body.contents_with(subtrees.tree(), witness_tree, posting_tree),
             body: Arc::new(body),
-            contents,
-            paths: Arc::new(paths),
-            ids: Arc::new(ids),
+            paths: Arc::new(Levels::new(Vec::new())),
+            ids: Arc::default(),
             logged: Arc::new(logged),
             transition,
-        }
+        };
+        Concluded { execution, unlisted: Some(Unlisted { version, batches, outcomes, subtrees }) }
     }
 
     /// What [`Self::execute`] gives for the same batches with another clock. It executes no transfer

@@ -1,20 +1,26 @@
 //! The gate: every check of a transfer against the state before its block, except of its signatures.
 
+use std::borrow::Cow;
+
 use keyturn_chain::control::{Grant, GrantPath, Holder};
 use keyturn_chain::{Action, LogKey, Order, Place, Transfer};
 use keyturn_crypto::{Owner, ProtocolVersion, Rule, SignatureError};
 
 use crate::accounts::{AccountKeys, View};
+use crate::clear::Cleared;
 use crate::parallel::{self, ITEMS_A_JOB};
 use crate::rules::Rules;
 use crate::settle::Form;
 use crate::{Admissibility, Refusal, State};
 
+/// The gate takes so little time for a member that fewer are not worth waking another core.
+const SHARED_FROM: usize = 4 * ITEMS_A_JOB;
+
 /// An account, and the keys that must have signed its transfer in some state.
 #[derive(Debug, Clone)]
-pub(crate) struct Sender {
+pub(crate) struct Sender<K = AccountKeys> {
     pub number: u32,
-    pub keys: AccountKeys,
+    pub keys: K,
     /// How many more entries it may add to the log in this epoch.
     pub log_room: u32,
 }
@@ -29,16 +35,25 @@ impl Sender {
 
 /// What the gate makes of one transfer.
 #[derive(Debug, Clone)]
-pub(crate) struct Gated {
+pub(crate) struct Gated<K = AccountKeys> {
     /// That of its sender's account, if there is one.
     pub number: Option<u32>,
     /// Its sender, unless all of it is dropped whatever its signatures are.
-    pub sender: Result<Sender, Admissibility>,
+    pub sender: Result<Sender<K>, Admissibility>,
     /// Those members that are dropped by themselves, by their places in the transfer, in order.
     members: Vec<(u32, Admissibility)>,
 }
 
-impl Gated {
+/// A transfer for the gate, and how an earlier state has cleared it, if one has.
+pub(crate) type Offer<'a> = (&'a Transfer, Option<&'a Cleared>);
+
+impl<K> Gated<K> {
+    /// The places of the members that are dropped by themselves.
+    #[inline]
+    pub fn dropped_places(&self) -> impl Iterator<Item = u32> {
+        self.members.iter().map(|(place, _)| *place)
+    }
+
     /// Why the member at `index` is dropped by itself.
     #[inline]
     pub fn dropped(&self, index: usize) -> Option<Admissibility> {
@@ -69,60 +84,96 @@ impl Gated {
 }
 
 impl State {
-    pub(crate) fn gate(&self, transfers: &[&Transfer]) -> Vec<Gated> {
-        self.gate_as(Form::Signed, transfers)
+    pub(crate) fn gate<'a>(&self, transfers: impl Iterator<Item = &'a Transfer>) -> Vec<Gated> {
+        self.gate_offers(&Vec::from_iter(transfers.map(|transfer| (transfer, None))))
     }
 
-    pub(crate) fn gate_as(&self, form: Form<'_>, transfers: &[&Transfer]) -> Vec<Gated> {
-        let members: usize = transfers.iter().map(|it| it.order.member_count()).sum();
-        let job_len = (ITEMS_A_JOB * transfers.len()).div_ceil(members.max(1));
-        parallel::flat_map(transfers, job_len, |some| self.gate_some(form, some))
+    pub(crate) fn gate_offers(&self, offers: &[Offer<'_>]) -> Vec<Gated> {
+        let members: usize = offers.iter().map(|(it, _)| it.order.member_count()).sum();
+        let job_len = (SHARED_FROM * offers.len()).div_ceil(members.max(1));
+        parallel::flat_map(offers, job_len, |some| {
+            self.gate_some(Form::Signed, some, |keys| keys.into_owned())
+        })
     }
 
-    fn gate_some(&self, form: Form<'_>, transfers: &[&Transfer]) -> Vec<Gated> {
+    /// It does all on this thread. Of each sender's keys, the result has what `keep` gives.
+    pub(crate) fn gate_some<K>(
+        &self,
+        form: Form<'_>,
+        offers: &[Offer<'_>],
+        keep: impl Fn(Cow<'_, AccountKeys>) -> K,
+    ) -> Vec<Gated<K>> {
         let rules = Rules::of(self);
-        let numbers = self.accounts.numbers(transfers.iter().map(|it| &it.order.sender));
-        let mut held = Vec::with_capacity(transfers.len());
-        for (transfer, number) in transfers.iter().zip(&numbers) {
-            let Some(sender) = *number else { continue };
-            held.extend(transfer.order.references().map(|reference| LogKey { sender, reference }));
-        }
-        let mut places = self.references.find_each(&held);
-        let judge = |(transfer, number): (&&Transfer, Option<u32>)| {
+        // A body lists the members of a bulk one by one.
+        let runs = Vec::from_iter(offers.chunk_by(|a, b| a.0.order.sender == b.0.order.sender));
+        let numbers = self.accounts.numbers(runs.iter().map(|run| &run[0].0.order.sender));
+        let mut repeats = self.repeats(runs.iter().copied().zip(&numbers)).into_iter().peekable();
+        let mut all = Vec::with_capacity(offers.len());
+        for (run, number) in runs.into_iter().zip(numbers) {
             let Some(number) = number else {
-                let sender = Err(Admissibility::Refused(Refusal::UnknownSender));
-                return Gated { number, sender, members: Vec::new() };
+                let unknown = || Err(Admissibility::Refused(Refusal::UnknownSender));
+                all.extend(run.iter().map(|_| Gated {
+                    number,
+                    sender: unknown(),
+                    members: vec![],
+                }));
+                continue;
             };
-            let (order, account) = (&transfer.order, self.accounts.record(number));
+            let account = self.accounts.record(number);
             let log_room = rules.log_room(&account);
-            let sender = self.signer((&rules, form), transfer, &account);
-            let sender = sender.map(|keys| Sender { number, keys, log_room });
-            let members = (0..).zip(order.names()).zip(&mut places);
-            let dropped = members.filter_map(|((at, (_, created)), place)| {
-                let refused = || {
-                    rules
-                        .check_member((order, at as usize), created, (&account.standing, log_room))
-                        .err()
-                };
-                let refused = || sender.is_ok().then(refused)?.map(Admissibility::Refused);
-                Some((at, place.map(Admissibility::Repeat).or_else(refused)?))
-            });
-            let (dropped, sender) = (dropped.collect(), sender.map_err(Admissibility::Refused));
-            let mut gated = Gated { number: Some(number), sender, members: Vec::new() };
-            gated.drop_members(dropped, order);
-            gated
-        };
-        transfers.iter().zip(numbers).map(judge).collect()
+            for (transfer, _) in run {
+                let (order, position) = (&transfer.order, all.len() as u32);
+                let keys = self.signer((&rules, form), transfer, &account);
+                let mut dropped = Vec::new();
+                for (at, (_, created)) in (0..).zip(order.names()) {
+                    if let Some((_, place)) = repeats.next_if(|it| it.0 == (position, at)) {
+                        dropped.push((at, Admissibility::Repeat(place)));
+                    } else if keys.is_ok() {
+                        let sender = (&account.standing, log_room);
+                        let checked = rules.check_member((order, at as usize), created, sender);
+                        dropped.extend(checked.err().map(|it| (at, Admissibility::Refused(it))));
+                    }
+                }
+                let sender = keys.map(|keys| Sender { number, keys: keep(keys), log_room });
+                let sender = sender.map_err(Admissibility::Refused);
+                let mut gated = Gated { number: Some(number), sender, members: Vec::new() };
+                gated.drop_members(dropped, order);
+                all.push(gated);
+            }
+        }
+        all
+    }
+
+    /// The members whose references are held, each by the position of its transfer and its place there.
+    /// The transfers come in `runs`, with the number of their sender.
+    fn repeats<'a>(
+        &self,
+        runs: impl Iterator<Item = (&'a [Offer<'a>], &'a Option<u32>)>,
+    ) -> Vec<((u32, u32), Place)> {
+        let each = runs.flat_map(|(run, number)| run.iter().map(move |offer| (offer, number)));
+        let mut open = Vec::with_capacity(ITEMS_A_JOB);
+        for (position, ((transfer, before), number)) in (0..).zip(each) {
+            let Some(sender) = *number else { continue };
+            let whole = before.filter(|it| it.sender == sender && it.dropped.is_empty());
+            let free_at = whole.map(|it| it.stamp);
+            for (at, reference) in (0..).zip(transfer.order.references()) {
+                let held = LogKey { sender, reference };
+                if self.references.may_hold(&held, free_at) {
+                    open.push(((position, at), held));
+                }
+            }
+        }
+        self.references.find_each(&open)
     }
 
     /// The keys that must have signed a transfer of `account`.
     #[inline]
-    fn signer(
+    fn signer<'a>(
         &self,
         (rules, form): (&Rules<'_>, Form<'_>),
         transfer: &Transfer,
-        account: &View<'_>,
-    ) -> Result<AccountKeys, Refusal> {
+        account: &View<'a>,
+    ) -> Result<Cow<'a, AccountKeys>, Refusal> {
         let (order, suite) = (&transfer.order, account.keys.suite());
         let open = self.height().next();
         let (last_valid, most) = (order.last_valid, open + order.life_blocks(self.window_blocks));
@@ -153,14 +204,14 @@ impl State {
         } else if order.after().is_some_and(|after| *after != account.sent().hash) {
             Err(Refusal::OutOfTurn)
         } else if let Action::Claim { keys, grant } = &order.action {
-            self.granted(rules, account, keys, grant).ok_or(Refusal::NotGranted)
+            self.granted(rules, account, keys, grant).map(Cow::Owned).ok_or(Refusal::NotGranted)
         } else if rules.freezes(account) {
             Err(if account.standing.is_locked() { Refusal::Locked } else { Refusal::Frozen })
         } else if !suite.usable_in(rules.version) {
             // Only genesis can hold such keys, and only some binaries could check them.
             Err(Refusal::Signature(SignatureError::NoKeys))
         } else {
-            Ok(account.keys.clone())
+            Ok(Cow::Borrowed(account.keys))
         }?;
         // A verdict on signatures holds in every version, so their form is checked here.
         if !rules.has(Rule::SignedDigests) && transfer.signatures.are_on_digest(keys.suite()) {

@@ -29,6 +29,7 @@ mod remembered;
 mod replay;
 mod rules;
 mod settle;
+mod sieve;
 #[doc(hidden)]
 pub mod simulation;
 mod snapshot;
@@ -45,7 +46,7 @@ pub use batch::{Batch, Bundle};
 pub use block::{BatchRef, Block};
 pub use clock::{Clock, MAX_STEP_MS, RECENT_CLOCKS};
 pub use deferred::Redo;
-pub use execute::Execution;
+pub use execute::{Concluded, Execution};
 pub use keyturn_chain::Place;
 pub use log::Log;
 pub use lookup::{Answer, Lagging, MemoryIndex, Query};

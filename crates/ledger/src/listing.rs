@@ -1,73 +1,170 @@
-//! How a body records the transfers that got outcomes.
+//! How a body records the transfers that got outcomes. A header needs only the trees over that.
 
-use keyturn_chain::merkle;
-use keyturn_chain::{Enclosures, Outcome, Transfer, Tree, Witness, Witnesses};
+use std::borrow::Cow;
+
+use borsh::BorshSerialize;
+use keyturn_chain::{Enclosures, Outcome, Transfer, Tree, Witness, Witnesses, merkle};
 use keyturn_crypto::{Hash, ProtocolVersion, Rule};
 
-use crate::trees;
-use crate::verify::Verdict;
+use crate::parallel;
+use crate::pre_verify::Prepared;
+use crate::settle::Outcomes;
+use crate::trees::Subtrees;
 
-pub(crate) struct Listing {
-    pub transfers: Vec<(Transfer, Outcome)>,
-    pub witnesses: Witnesses,
-    pub enclosures: Enclosures,
-    /// The leaf of each witness, where a verdict had it.
-    known_leaves: Vec<Option<Hash>>,
+/// An offered transfer, with the outcome of each member that was not dropped.
+#[derive(Clone, Copy)]
+pub(crate) struct Offered<'a> {
+    transfer: &'a Transfer,
+    outcomes: &'a [Option<Outcome>],
 }
 
-impl Listing {
-    /// `outcomes` has one for each member of each of `offered`, or `None` if it was dropped.
-    pub fn new<'a>(
-        version: ProtocolVersion,
-        offered: impl Iterator<Item = (&'a Transfer, Option<&'a Verdict>)>,
-        mut outcomes: &[Option<Outcome>],
-    ) -> Self {
-        let mut transfers = Vec::with_capacity(outcomes.iter().flatten().count());
-        let (mut witnesses, mut known_leaves) = (Vec::new(), Vec::new());
-        let mut enclosures = Enclosures::default();
-        let is_apart = version.has(Rule::WitnessesApart);
-        for (transfer, verdict) in offered {
-            let own = outcomes.split_off(..transfer.order.member_count()).expect("each has one");
-            let Some(&first) = own.iter().flatten().next() else { continue };
-            if !is_apart {
-                transfers.push((transfer.clone(), first));
-                continue;
-            }
-            if let Some(dispatch) = transfer.order.as_dispatch() {
-                let listed = (0..own.len()).filter(|index| own[*index].is_some());
-                enclosures.add(dispatch, listed.zip(transfers.len() as u32..));
-            }
-            let mut dropped = Vec::new();
-            for ((place, member), outcome) in (0..).zip(transfer.order.members()).zip(own) {
-                match *outcome {
-                    Some(outcome) => transfers.push((Transfer::bare(member), outcome)),
-                    None => dropped.push(place),
-                }
-            }
-            known_leaves.push(verdict.and_then(|it| it.witness).filter(|_| dropped.is_empty()));
-            witnesses.push(Witness::of(transfer, dropped));
-        }
-        let witnesses = if is_apart { Witnesses::Kept(witnesses) } else { Witnesses::Inline };
-        Self { transfers, witnesses, enclosures, known_leaves }
+/// `outcomes` has one for each member of each of `transfers`.
+pub(crate) fn offered<'a>(
+    transfers: impl Iterator<Item = &'a Transfer> + Clone,
+    mut outcomes: &'a [Option<Outcome>],
+) -> impl Iterator<Item = Offered<'a>> + Clone {
+    transfers.map(move |transfer| {
+        let own = outcomes.split_off(..transfer.order.member_count()).expect("each has one");
+        Offered { transfer, outcomes: own }
+    })
+}
+
+impl<'a> Offered<'a> {
+    /// The place of each member that has an outcome, with that.
+    #[inline]
+    fn taken(self) -> impl Iterator<Item = (usize, Outcome)> + 'a {
+        self.outcomes.iter().enumerate().filter_map(|(index, outcome)| Some((index, (*outcome)?)))
     }
 
-    /// Long signatures keep their batches alive, which have `bytes` in all. Unless they are most of that,
-    /// they are copied, so that a body never holds much more memory than its length shows.
-    pub fn let_go_of_batches(&mut self, bytes: usize) {
-        let Witnesses::Kept(witnesses) = &mut self.witnesses else { return };
-        if 2 * witnesses.iter().map(|it| it.signatures().0.len()).sum::<usize>() < bytes {
-            witnesses.iter_mut().for_each(|it| it.signatures_mut().0.detach());
+    #[inline]
+    fn listed(self, is_apart: bool, index: usize) -> Transfer {
+        match is_apart {
+            true => Transfer::bare(self.transfer.order.member(index)),
+            false => self.transfer.clone(),
         }
     }
 
-    /// As [`Witnesses::tree`], but it hashes no witness a second time.
-    pub fn witness_tree(&self) -> Option<Tree> {
-        let Witnesses::Kept(witnesses) = &self.witnesses else { return None };
-        let each: Vec<_> = witnesses.iter().zip(&self.known_leaves).collect();
-        Some(trees::tree_by(&each, |some| {
-            let unknown = some.iter().filter(|(_, leaf)| leaf.is_none());
-            let mut fresh = merkle::leaves(unknown.map(|(witness, _)| witness)).into_iter();
-            some.iter().filter_map(|(_, leaf)| leaf.or_else(|| fresh.next())).collect()
-        }))
+    fn witness(self) -> Option<Witness> {
+        self.taken().next()?;
+        let dropped = (0..).zip(self.outcomes).filter(|(_, outcome)| outcome.is_none());
+        Some(Witness::of(self.transfer, dropped.map(|(place, _)| place).collect()))
+    }
+}
+
+/// Adds to `listed` what a body of `version` lists for `offered`.
+pub(crate) fn list<'a>(
+    version: ProtocolVersion,
+    offered: impl Iterator<Item = Offered<'a>>,
+    listed: &mut Vec<(Transfer, Outcome)>,
+) {
+    let is_apart = version.has(Rule::WitnessesApart);
+    for one in offered {
+        listed.extend(one.taken().map(|(index, outcome)| (one.listed(is_apart, index), outcome)));
+    }
+}
+
+pub(crate) fn witnesses<'a>(
+    version: ProtocolVersion,
+    offered: impl Iterator<Item = Offered<'a>>,
+) -> Witnesses {
+    match version.has(Rule::WitnessesApart) {
+        true => Witnesses::Kept(offered.filter_map(Offered::witness).collect()),
+        false => Witnesses::Inline,
+    }
+}
+
+/// Long signatures keep their batches alive, which have `bytes` in all. Unless they are most of that,
+/// they are copied, so that a body never holds much more memory than its length shows.
+pub(crate) fn let_go_of_batches(witnesses: &mut Witnesses, bytes: usize) {
+    let Witnesses::Kept(witnesses) = witnesses else { return };
+    if 2 * witnesses.iter().map(|it| it.signatures().0.len()).sum::<usize>() < bytes {
+        witnesses.iter_mut().for_each(|it| it.signatures_mut().0.detach());
+    }
+}
+
+pub(crate) fn enclosures<'a>(offered: impl Iterator<Item = Offered<'a>>) -> Enclosures {
+    let (mut enclosures, mut position) = (Enclosures::default(), 0);
+    for one in offered {
+        let count = one.taken().count() as u32;
+        if let Some(dispatch) = one.transfer.order.as_dispatch().filter(|_| count > 0) {
+            enclosures.add(dispatch, one.taken().map(|(index, _)| index).zip(position..));
+        }
+        position += count;
+    }
+    enclosures
+}
+
+/// The tree over what [`list`] gives and the expiries, and that over [`witnesses`]. It hashes only the
+/// leaves that were not prepared.
+pub(crate) fn trees<'a>(
+    version: ProtocolVersion,
+    stretches: &[Prepared<'a>],
+    outcomes: &Outcomes,
+) -> (Subtrees, Option<Tree>) {
+    let is_apart = version.has(Rule::WitnessesApart);
+    let leaves_of = |stretch: &Prepared<'a>| {
+        let own = &outcomes.each[stretch.places.clone()];
+        let settled = stretch.hashes().filter(|_| is_apart).map(|it| &it.settled_leaves[..]);
+        let offered = offered(stretch.transfers().iter(), own);
+        let transfers = match settled {
+            Some(all) if own.iter().all(|it| *it == Some(Outcome::Settled)) => Cow::Borrowed(all),
+            _ => transfer_leaves(is_apart, offered.clone(), settled).into(),
+        };
+        let mut witnesses = Leaves::with_capacity(stretch.transfers().len());
+        for (one, known) in offered.zip(stretch.witness_leaves()).filter(|_| is_apart) {
+            match known.filter(|_| !one.outcomes.contains(&None)) {
+                Some(leaf) => witnesses.hashes.push(leaf),
+                None => one.witness().into_iter().for_each(|it| witnesses.push_item(it)),
+            }
+        }
+        (transfers, witnesses.finish())
+    };
+    let each = parallel::map_jobs(outcomes.each.len(), stretches.iter().collect(), leaves_of);
+    let (mut transfers, witnesses): (Vec<_>, Vec<_>) = each.into_iter().unzip();
+    transfers.push(merkle::leaves(&outcomes.expiries).into());
+    (Subtrees::over(&transfers), is_apart.then(|| Subtrees::over(&witnesses).tree()))
+}
+
+/// `settled` has the leaf that each member has if it settles.
+fn transfer_leaves<'a>(
+    is_apart: bool,
+    offered: impl Iterator<Item = Offered<'a>>,
+    settled: Option<&[Hash]>,
+) -> Vec<Hash> {
+    let (mut leaves, mut first) = (Leaves::with_capacity(settled.map_or(0, <[_]>::len)), 0);
+    for one in offered {
+        for (index, outcome) in one.taken() {
+            match settled.filter(|_| outcome == Outcome::Settled) {
+                Some(settled) => leaves.hashes.push(settled[first + index]),
+                None => leaves.push_item((one.listed(is_apart, index), outcome)),
+            }
+        }
+        first += one.outcomes.len();
+    }
+    leaves.finish()
+}
+
+/// Leaves in order, of which the unknown ones are hashed together at the end.
+struct Leaves<T> {
+    hashes: Vec<Hash>,
+    unknown: Vec<(usize, T)>,
+}
+
+impl<T: BorshSerialize> Leaves<T> {
+    fn with_capacity(count: usize) -> Self {
+        Self { hashes: Vec::with_capacity(count), unknown: Vec::new() }
+    }
+
+    fn push_item(&mut self, item: T) {
+        self.unknown.push((self.hashes.len(), item));
+        self.hashes.push(Hash::default());
+    }
+
+    fn finish(mut self) -> Vec<Hash> {
+        if !self.unknown.is_empty() {
+            let fresh = merkle::leaves(self.unknown.iter().map(|(_, item)| item));
+            self.unknown.iter().zip(fresh).for_each(|((at, _), leaf)| self.hashes[*at] = leaf);
+        }
+        self.hashes
     }
 }

@@ -26,11 +26,26 @@ pub fn join<A: Send, B: Send>(
 
 /// Does each of `jobs`, which together are about this many `items`.
 pub fn for_each<T: Send>(items: usize, jobs: Vec<T>, work: impl Fn(T) + Sync + Send) {
+    map_jobs(items, jobs, work);
+}
+
+/// Maps each of `jobs`, which together are about this many `items`.
+pub fn map_jobs<T: Send, U: Send>(
+    items: usize,
+    jobs: Vec<T>,
+    map: impl Fn(T) -> U + Sync + Send,
+) -> Vec<U> {
     if cores_for(items) > 1 {
-        jobs.into_par_iter().with_max_len(1).for_each(work);
+        jobs.into_par_iter().with_max_len(1).map(map).collect()
     } else {
-        jobs.into_iter().for_each(work);
+        jobs.into_iter().map(map).collect()
     }
+}
+
+/// Does `work` on this many `items` on a thread of the pool, if it is large. From outside the pool, each
+/// of its steps would wake one thread at its start and another at its end.
+pub fn within<T: Send>(items: usize, work: impl FnOnce() -> T + Send) -> T {
+    if cores_for(items) > 1 { rayon::scope(|_| work()) } else { work() }
 }
 
 /// Maps each of `items`, straight into its place in the result.

@@ -7,24 +7,24 @@ use std::time::Duration;
 use keyturn_chain::Transfer;
 use keyturn_crypto::Hash;
 
-use crate::clear::{Cleared, Judged};
+use crate::clear::{Cleared, MemberHashes, Stretch};
 use crate::gate::{Gated, Sender};
 use crate::lookup::Used;
+use crate::settle::Row;
 use crate::verify::{Verdict, Verifier};
-use crate::{Answer, Batch, Query, State, cost};
+use crate::{Answer, Batch, Query, State, cost, parallel};
 
 /// A batch with verdicts on none, some or all of its transfers. Execution checks the rest, so its
 /// result never depends on whether, or at which height, a batch was pre-verified.
 #[derive(Debug, Clone)]
 pub struct PreVerified {
     batch: Arc<Batch>,
-    verdicts: Arc<Vec<Option<Verdict>>>,
+    stretches: Arc<[Stretch]>,
+    /// One for each transfer, once any was looked at.
+    known: Arc<Vec<Known>>,
     answer: Option<Answer>,
-    /// A place for each member of each transfer, once any was looked at.
-    cleared: Arc<Vec<Option<Cleared>>>,
-    /// How many of its first transfers were looked at since [`Self::reopen`], and their members.
+    /// How many of its first transfers were looked at since [`Self::reopen`].
     seen: usize,
-    seen_members: usize,
     /// The root of the state that looked at them, if one state looked at all.
     seen_by: Option<Hash>,
     cost_left: Duration,
@@ -34,7 +34,74 @@ pub struct PreVerified {
     badly_signed: Vec<usize>,
 }
 
+#[derive(Debug, Clone, Default)]
+struct Known {
+    verdict: Option<Verdict>,
+    /// By the last state that has looked at it.
+    cleared: Option<Cleared>,
+}
+
+/// A stretch of a batch that the state has looked at, within a block.
+pub(crate) struct Prepared<'a> {
+    batch: &'a Batch,
+    stretch: &'a Stretch,
+    known: &'a [Known],
+    /// Those of its members among all the block's.
+    pub places: Range<usize>,
+}
+
+impl<'a> Prepared<'a> {
+    /// The stretches of a block's `batches`.
+    pub fn all_of(batches: &'a [PreVerified]) -> Vec<Self> {
+        let mut end = 0;
+        let each = batches.iter().flat_map(|it| it.stretches.iter().map(move |one| (it, one)));
+        let prepared = |(PreVerified { batch, known, .. }, stretch): (&'a _, &'a Stretch)| {
+            end += stretch.members;
+            let (known, places) = (&known[stretch.positions.clone()], end - stretch.members..end);
+            Self { batch, stretch, known, places }
+        };
+        each.map(prepared).collect()
+    }
+
+    pub fn transfers(&self) -> &'a [Transfer] {
+        &self.batch.transfers[self.stretch.positions.clone()]
+    }
+
+    /// `None` if all its transfers are dropped.
+    pub fn hashes(&self) -> Option<&'a MemberHashes> {
+        let is_needed = self.known.iter().any(|it| it.cleared.is_some());
+        is_needed.then(|| self.stretch.hashes(&self.batch.transfers))
+    }
+
+    /// For each transfer, the leaf of its witness if no member is dropped, where a verdict has that.
+    pub fn witness_leaves(&self) -> impl Iterator<Item = Option<Hash>> {
+        self.known.iter().map(|it| it.verdict.as_ref()?.witness)
+    }
+
+    pub fn row(&self, state: &State) -> Row<'a> {
+        let Some(MemberHashes { gists, .. }) = self.hashes() else { return Row::EMPTY };
+        let each = self.transfers().iter().zip(self.known);
+        let orders = each.map(|(transfer, known)| (&transfer.order, known.cleared.as_ref()));
+        state.row(self.places.start, orders, gists)
+    }
+}
+
 impl PreVerified {
+    fn new(batch: Arc<Batch>, stretches: Arc<[Stretch]>) -> Self {
+        Self {
+            stretches,
+            known: Arc::default(),
+            answer: None,
+            seen: 0,
+            seen_by: None,
+            cost_left: batch.cost(),
+            waste: batch.controls.iter().map(cost::of_control).sum(),
+            useful: Duration::ZERO,
+            badly_signed: Vec::new(),
+            batch,
+        }
+    }
+
     pub fn batch(&self) -> &Arc<Batch> {
         &self.batch
     }
@@ -68,8 +135,8 @@ impl PreVerified {
     /// Starts again for a new state, in which senders may have other keys. Verdicts that still
     /// stand are not reached twice.
     pub fn reopen(&mut self) {
-        let (verdicts, cleared) = (self.verdicts.clone(), self.cleared.clone());
-        *self = Self { verdicts, cleared, answer: self.answer.take(), ..self.batch.clone().into() };
+        let fresh = Self::new(self.batch.clone(), self.stretches.clone());
+        *self = Self { known: self.known.clone(), answer: self.answer.take(), ..fresh };
     }
 
     /// What the index of the log must answer before `state` can execute the batch.
@@ -95,28 +162,6 @@ impl PreVerified {
         Used::of(self.answer.as_ref())
     }
 
-    pub(crate) fn transfers(&self) -> impl Iterator<Item = (&Transfer, Option<&Verdict>)> {
-        let verdict = |position: usize| self.verdicts.get(position)?.as_ref();
-        self.batch.transfers.iter().zip((0..).map(verdict))
-    }
-
-    pub(crate) fn cleared(&self) -> &[Option<Cleared>] {
-        &self.cleared
-    }
-
-    /// The places of the members of the transfers at `positions`, which were the last to be taken.
-    fn places_to_clear(&mut self, positions: Range<usize>, root: Hash) -> &mut [Option<Cleared>] {
-        let cleared = Arc::make_mut(&mut self.cleared);
-        if cleared.is_empty() {
-            *cleared = vec![None; self.batch.members()];
-        }
-        self.seen_by = (positions.start == 0 || self.seen_by == Some(root)).then_some(root);
-        let first = self.seen_members;
-        let members = self.batch.transfers[positions].iter().map(|it| it.order.member_count());
-        self.seen_members += members.sum::<usize>();
-        &mut cleared[first..self.seen_members]
-    }
-
     /// The first of `positions`, until their transfers have used up `budget`.
     fn first_of(&self, positions: Range<usize>, budget: &mut Duration) -> Range<usize> {
         let fits = |transfer: &&Transfer| {
@@ -129,31 +174,36 @@ impl PreVerified {
 
     /// Whether the transfer at `position` has a verdict under `sender`'s keys.
     fn knows(&self, position: usize, sender: &Sender) -> bool {
-        matches!(self.verdicts.get(position), Some(Some(known)) if known.stands_for(sender))
+        let verdict = self.known.get(position).and_then(|it| it.verdict.as_ref());
+        verdict.is_some_and(|verdict| verdict.stands_for(sender))
     }
 
     /// Keeps the new verdicts on the transfers from `first` on. They stand in any state.
     fn learn(&mut self, first: usize, fresh: impl Iterator<Item = Option<Verdict>>) {
-        let verdicts = Arc::make_mut(&mut self.verdicts);
-        verdicts.resize(self.batch.transfers.len(), None);
-        for (fresh, verdict) in fresh.zip(&mut verdicts[first..]) {
-            *verdict = fresh.or(verdict.take());
+        let known = Arc::make_mut(&mut self.known);
+        known.resize_with(self.batch.transfers.len(), Known::default);
+        for (fresh, known) in fresh.zip(&mut known[first..]).filter(|(it, _)| it.is_some()) {
+            known.verdict = fresh;
         }
     }
 
-    /// Counts the next transfers as looked at, with what the gate made of each.
-    fn count(&mut self, gated: &[Gated]) {
-        for Gated { sender, .. } in gated {
-            let (transfer, verdict) = (&self.batch.transfers[self.seen], &self.verdicts[self.seen]);
-            if sender.is_err() {
+    /// Counts the next transfers as looked at, with what the gate of `state`, whose root is `root`, made of each.
+    fn count(&mut self, (state, root): (&State, Hash), gated: &[Gated]) {
+        self.seen_by = (self.seen == 0 || self.seen_by == Some(root)).then_some(root);
+        let known = &mut Arc::make_mut(&mut self.known)[self.seen..];
+        for (gated, Known { verdict, cleared }) in gated.iter().zip(known) {
+            let transfer = &self.batch.transfers[self.seen];
+            let cost = cost::of_transfer(transfer);
+            if gated.sender.is_err() {
                 self.waste += cost::of_dropping(transfer);
             } else if verdict.as_ref().is_some_and(|verdict| verdict.signed.is_err()) {
                 self.waste += cost::of_forgery(transfer);
                 self.badly_signed.push(self.seen);
             } else {
-                self.useful += cost::of_transfer(transfer);
+                self.useful += cost;
             }
-            self.cost_left -= cost::of_transfer(transfer);
+            *cleared = state.clear(gated, verdict.as_ref().and_then(Verdict::proved_if_signed));
+            self.cost_left -= cost;
             self.seen += 1;
         }
     }
@@ -165,12 +215,20 @@ pub struct Verifying {
     verifier: Arc<Verifier>,
     /// That of the state whose gate they have passed.
     root: Hash,
-    parts: Vec<(Arc<Batch>, Range<usize>)>,
-    /// For each part, the repeats that the index had shown by then.
-    used: Vec<Used>,
+    parts: Vec<Part>,
     /// For each transfer of each part: what the gate made of it, and whether it still needs a verdict.
     gated: Vec<Gated>,
     is_unknown: Vec<bool>,
+}
+
+/// Some transfers of a batch.
+#[derive(Debug)]
+struct Part {
+    batch: Arc<Batch>,
+    stretches: Arc<[Stretch]>,
+    positions: Range<usize>,
+    /// The repeats that the index had shown by then.
+    used: Used,
 }
 
 /// What a [`Verifying`] has found, for [`State::take_verdicts`].
@@ -186,13 +244,36 @@ impl Verifying {
     /// Shares the work among rayon's threads, if it is much.
     pub fn run(self) -> Verdicts {
         let verdicts = self.verifier.verify(transfers_of(&self.parts).zip(self.unknown()));
+        let signed = self.signed_stretches(&verdicts);
+        let members = signed.iter().map(|(stretch, _)| stretch.members).sum();
+        parallel::for_each(members, signed, |(stretch, all)| _ = stretch.hashes(all));
         Verdicts(self, verdicts)
     }
 
     /// Does all the work on the calling thread.
     pub fn run_here(self) -> Verdicts {
         let verdicts = self.verifier.verify_here(transfers_of(&self.parts).zip(self.unknown()));
+        self.signed_stretches(&verdicts).into_iter().for_each(|(it, all)| _ = it.hashes(all));
         Verdicts(self, verdicts)
+    }
+
+    /// The stretches in which `verdicts` find a valid signature, each with all transfers of its batch.
+    /// Their hashes are made now, so that no vote waits for that.
+    fn signed_stretches(&self, mut verdicts: &[Option<Verdict>]) -> Vec<(&Stretch, &[Transfer])> {
+        let mut signed = Vec::<(&Stretch, &[Transfer])>::new();
+        for Part { batch, stretches, positions, .. } in &self.parts {
+            let own = verdicts.split_off(..positions.len()).expect("each has a place");
+            let mut next = 0;
+            for (at, verdict) in positions.clone().zip(own) {
+                if at >= next && verdict.as_ref().is_some_and(|it| it.signed.is_ok()) {
+                    let stretch =
+                        &stretches[stretches.partition_point(|it| it.positions.end <= at)];
+                    signed.push((stretch, &batch.transfers));
+                    next = stretch.positions.end;
+                }
+            }
+        }
+        signed
     }
 
     /// The [cost](cost::of_transfer) of its transfers.
@@ -208,7 +289,7 @@ impl Verifying {
 
     /// The hash of each batch that they are of, with the positions of their transfers.
     pub fn parts(&self) -> impl Iterator<Item = (Hash, Range<usize>)> {
-        self.parts.iter().map(|(batch, positions)| (batch.hash(), positions.clone()))
+        self.parts.iter().map(|part| (part.batch.hash(), part.positions.clone()))
     }
 
     /// The sender of each transfer, if that needs a verdict.
@@ -218,25 +299,14 @@ impl Verifying {
     }
 }
 
-fn transfers_of(parts: &[(Arc<Batch>, Range<usize>)]) -> impl Iterator<Item = &Transfer> {
-    parts.iter().flat_map(|(batch, positions)| &batch.transfers[positions.clone()])
+fn transfers_of(parts: &[Part]) -> impl Iterator<Item = &Transfer> {
+    parts.iter().flat_map(|part| &part.batch.transfers[part.positions.clone()])
 }
 
 impl From<Arc<Batch>> for PreVerified {
     fn from(batch: Arc<Batch>) -> Self {
-        Self {
-            verdicts: Arc::default(),
-            answer: None,
-            cleared: Arc::default(),
-            seen: 0,
-            seen_members: 0,
-            seen_by: None,
-            cost_left: batch.cost(),
-            waste: batch.controls.iter().map(cost::of_control).sum(),
-            useful: Duration::ZERO,
-            badly_signed: Vec::new(),
-            batch,
-        }
+        let stretches = Stretch::all_of(&batch.transfers).into();
+        Self::new(batch, stretches)
     }
 }
 
@@ -294,21 +364,28 @@ impl State {
         let taken =
             batches.into_iter().map(|(batch, all)| (batch, batch.first_of(all, &mut budget)));
         let taken = Vec::from_iter(taken.filter(|(_, positions)| !positions.is_empty()));
-        let parts = Vec::from_iter(taken.iter().map(|(it, all)| (it.batch.clone(), all.clone())));
-        let used = Vec::from_iter(taken.iter().map(|(batch, _)| batch.used()));
-        let mut gated = self.gate(&Vec::from_iter(transfers_of(&parts)));
+        let parts = Vec::from_iter(taken.iter().map(|(it, positions)| Part {
+            batch: it.batch.clone(),
+            stretches: it.stretches.clone(),
+            positions: positions.clone(),
+            used: it.used(),
+        }));
+        let places = taken.iter().flat_map(|(batch, all)| all.clone().map(move |at| (*batch, at)));
+        let offers = Vec::from_iter(places.clone().map(|(it, at)| {
+            (&it.batch.transfers[at], it.known.get(at).and_then(|it| it.cleared.as_ref()))
+        }));
+        let mut gated = self.gate_offers(&offers);
         let mut rest = &mut gated[..];
-        for ((batch, positions), used) in parts.iter().zip(&used) {
+        for Part { batch, positions, used, .. } in &parts {
             let own = rest.split_off_mut(..positions.len()).expect("each transfer was gated");
             used.mark(&batch.transfers[positions.clone()], own);
         }
-        let places = taken.into_iter().flat_map(|(batch, all)| all.map(move |at| (batch, at)));
         let is_unknown = places.zip(&gated).map(|((batch, at), gated)| {
             gated.sender.as_ref().is_ok_and(|sender| !batch.knows(at, sender))
         });
         let (verifier, root, is_unknown) =
             (self.verifier.clone(), self.root(), is_unknown.collect());
-        (!parts.is_empty()).then_some(Verifying { verifier, root, parts, used, gated, is_unknown })
+        (!parts.is_empty()).then_some(Verifying { verifier, root, parts, gated, is_unknown })
     }
 
     /// Gives the verdicts to their `batches`, which come in the order of [`Verdicts::batches`]. If the
@@ -316,12 +393,12 @@ impl State {
     /// their transfers will pass the gate anew.
     pub fn take_verdicts<'a>(
         &self,
-        Verdicts(Verifying { root, parts, used, gated, .. }, verdicts): Verdicts,
+        Verdicts(Verifying { root, parts, gated, .. }, verdicts): Verdicts,
         batches: impl Iterator<Item = Option<&'a mut PreVerified>>,
     ) {
         let (mut verdicts, mut gated) = (verdicts.into_iter(), &gated[..]);
-        let (mut judged, mut places) = (Vec::with_capacity(gated.len()), Vec::new());
-        for (((batch, positions), used), known) in parts.iter().zip(used).zip(batches) {
+        let is_current = root == self.root();
+        for (Part { positions, used, .. }, known) in parts.iter().zip(batches) {
             let own = gated.split_off(..positions.len()).expect("each transfer was gated");
             let fresh = verdicts.by_ref().take(positions.len());
             let Some(known) = known else {
@@ -329,16 +406,10 @@ impl State {
                 continue;
             };
             known.learn(positions.start, fresh);
-            if root == self.root() && known.seen == positions.start && known.used() == used {
-                known.count(own);
-                judged.extend(positions.clone().zip(own).map(|(at, gated)| {
-                    let proved = known.verdicts[at].as_ref().and_then(Verdict::proved_if_signed);
-                    Judged { order: &batch.transfers[at].order, gated, proved }
-                }));
-                places.push(known.places_to_clear(positions.clone(), root));
+            if is_current && known.seen == positions.start && known.used() == *used {
+                known.count((self, root), own);
             }
         }
-        self.clear(judged.into_iter(), places.into_iter().flatten());
     }
 }
 

@@ -2,12 +2,15 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Height, LogKey, Place};
 use keyturn_crypto::{Domain, Hash};
 
 use crate::index::Index;
+use crate::sieve::{self, Sieve};
 
 /// The most references in one run, and in one chunk of a snapshot.
 pub const MAX_RUN: usize = 32_768;
@@ -74,6 +77,17 @@ pub struct Change {
     pub span: Span,
 }
 
+/// Two sets of references in this process that have the same stamp are the same.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Stamp(u64);
+
+impl Stamp {
+    fn new() -> Self {
+        static NEXT: AtomicU64 = AtomicU64::new(0);
+        Self(NEXT.fetch_add(1, Relaxed))
+    }
+}
+
 /// The index knows a reference by a serial number, which wraps long after it is released.
 #[derive(Debug, Clone)]
 pub struct References {
@@ -82,6 +96,9 @@ pub struct References {
     next_serial: u32,
     index: Index,
     span: Span,
+    stamp: Stamp,
+    /// The stamp before the last block, and the references that it has added.
+    last_block: Option<(Stamp, Sieve)>,
 }
 
 fn serials(first: u32) -> impl Iterator<Item = u32> {
@@ -101,13 +118,24 @@ impl References {
             run.held.iter().zip(serials(first))
         }));
         let index = Index::new(held, count, |_, _| false).expect("no two are taken for the same");
-        let mut references = Self { runs: VecDeque::new(), next_serial: FIRST_SERIAL, index, span };
+        let mut references = Self {
+            runs: VecDeque::new(),
+            next_serial: FIRST_SERIAL,
+            index,
+            span,
+            stamp: Stamp::new(),
+            last_block: None,
+        };
         runs.into_iter().for_each(|run| references.push(run));
         references
     }
 
     pub fn span(&self) -> Span {
         self.span
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        self.stamp
     }
 
     pub fn count(&self) -> u32 {
@@ -129,10 +157,21 @@ impl References {
         Some(Place { position: run.digest.first.position + offset, ..run.digest.first })
     }
 
-    /// [`Self::find`] of each, in loops so short that their cache misses overlap.
-    pub fn find_each(&self, all: &[LogKey]) -> impl Iterator<Item = Option<Place>> {
-        let guesses = self.index.guesses(all.iter());
-        all.iter().zip(guesses).map(|(held, guess)| guess.and_then(|_| self.find(held)))
+    /// Whether it may hold a reference that was free at the stamp `free_at`. Most batches wait for one
+    /// block, and this spares them a second look into the index.
+    #[inline]
+    pub fn may_hold(&self, held: &LogKey, free_at: Option<Stamp>) -> bool {
+        match &self.last_block {
+            Some((before, added)) if free_at == Some(*before) => added.may_hold(sieve::mark(held)),
+            _ => free_at != Some(self.stamp),
+        }
+    }
+
+    /// What [`Self::find`] finds of `all`, each with its tag, in loops so short that their cache misses overlap.
+    pub fn find_each<T: Copy>(&self, all: &[(T, LogKey)]) -> Vec<(T, Place)> {
+        let guesses = self.index.guesses(all.iter().map(|(_, held)| held));
+        let likely = all.iter().zip(guesses).filter(|(_, guess)| guess.is_some());
+        likely.filter_map(|((tag, held), _)| Some((*tag, self.find(held)?))).collect()
     }
 
     /// The change by a block at `height` whose transfers use `used`, in order.
@@ -150,6 +189,10 @@ impl References {
     }
 
     pub fn apply(&mut self, change: Change) {
+        let mut added = Sieve::with_capacity(change.added.iter().map(|run| run.held.len()).sum());
+        let each = change.added.iter().flat_map(|run| run.held.iter());
+        each.for_each(|held| _ = added.insert(sieve::mark(held)));
+        self.last_block = Some((std::mem::replace(&mut self.stamp, Stamp::new()), added));
         for (first, run) in self.runs.drain(..change.released_runs) {
             self.index.remove_all(run.held.iter().zip(serials(first)));
         }

@@ -4,18 +4,18 @@ use std::sync::Arc;
 
 use keyturn_chain::merkle::Levels;
 use keyturn_chain::{
-    Action, Body, Contents, Header, Order, Outcome, Reason, Round, Transfer, Tree, Witnesses,
+    Action, Body, Contents, Header, Order, Outcome, Reason, Round, Transfer, TransferId, Tree,
+    Witnesses,
 };
 use keyturn_crypto::Rule;
 
-use crate::clear::Judged;
+use crate::clear::{Cleared, Gist, Stretch};
 use crate::execute::{Results, Setting, Transition};
-use crate::gate::{Gated, Sender};
-use crate::listing::Listing;
+use crate::gate::Sender;
 use crate::lookup::Used;
-use crate::settle::{Form, RunningHashes, Writes};
+use crate::settle::{Form, Outcomes, RunningHashes, Writes};
 use crate::verify::{Verdict, Verifier};
-use crate::{Answer, Execution, Query, State, trees};
+use crate::{Answer, Execution, Query, State, listing, parallel, trees};
 
 /// Why a body does not give its header.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -76,6 +76,8 @@ pub struct Hashed {
     body: Arc<Body>,
     contents: Contents,
     paths: Levels,
+    gists: Vec<Vec<Gist>>,
+    ids: Arc<Vec<TransferId>>,
 }
 
 impl Hashed {
@@ -87,15 +89,22 @@ impl Hashed {
         &self.contents
     }
 
+    /// The id of each of the body's transfers.
+    pub fn ids(&self) -> &Arc<Vec<TransferId>> {
+        &self.ids
+    }
+
     pub fn new(body: Arc<Body>) -> Self {
         let witnesses = match &body.witnesses {
             Witnesses::Kept(list) => Some(trees::tree(list)),
             other => other.tree(),
         };
-        let paths = trees::levels(&body.transfers);
+        let (paths, gists) = trees::listed(&body.transfers);
+        let mut ids = Vec::with_capacity(body.transfers.len());
+        gists.iter().for_each(|some| ids.extend(some.iter().map(|gist| gist.id)));
         let contents =
             body.contents_with(Tree::over(&paths), witnesses, trees::tree(&body.postings));
-        Self { body, contents, paths }
+        Self { body, contents, paths, gists, ids: Arc::new(ids) }
     }
 }
 
@@ -123,8 +132,11 @@ impl State {
     /// As [`Self::replay`].
     pub fn replay_hashed(&self, header: &Header, hashed: Hashed) -> Result<Execution, Mismatch> {
         let body = self.check_form(header, &hashed)?;
-        let (verdict, writes) = self.settle_listed(body, RunningHashes::Computed);
-        let results = verdict.map(|()| self.conclude(Setting::of(header.round, body), writes))?;
+        let results = parallel::within(body.transfers.len(), || {
+            let (verdict, writes) =
+                self.settle_listed(body, &hashed.gists, RunningHashes::Computed);
+            verdict.map(|()| self.conclude(Setting::of(header.round, body), writes))
+        })?;
         compare(header, hashed, results)
     }
 
@@ -155,8 +167,7 @@ impl State {
             Witnesses::Pruned(_) => Mismatch::Pruned,
             _ => Mismatch::Listing,
         })?;
-        let transfers: Vec<_> = signed.iter().collect();
-        let mut gated = self.gate(&transfers);
+        let mut gated = self.gate(signed.iter());
         Used::of(answer.as_ref()).mark(&signed, &mut gated);
         let unverified = gated.iter().zip(&verdicts).map(|(gated, verdict)| {
             let sender = gated.sender.as_ref().ok();
@@ -165,20 +176,24 @@ impl State {
         let fresh = verifier.verify(signed.iter().zip(unverified));
         let proved =
             fresh.into_iter().zip(verdicts).map(|(new, old)| new.or(old)?.proved_if_signed());
-        let (outcomes, writes) =
-            self.rerun((Form::Signed, body.clock_ms), &transfers, &gated, proved);
-        let offered = signed.iter().map(|transfer| (transfer, None));
-        let listing = Listing::new(self.committee().version, offered, &outcomes);
+        let cleared = Vec::from_iter(gated.iter().zip(proved).map(|(it, is)| self.clear(it, is)));
+        let (outcomes, writes) = self.settle_signed(body.clock_ms, &signed, &cleared);
+        let (version, mut listed) =
+            (self.committee().version, Vec::with_capacity(hashed.ids.len()));
+        let offered = listing::offered(signed.iter(), &outcomes.each);
+        listing::list(version, offered.clone(), &mut listed);
         for (position, (transfer, recorded)) in body.ordered().iter().enumerate() {
-            let found = listing.transfers.get(position).filter(|(found, _)| found == transfer);
+            let found = listed.get(position).filter(|(found, _)| found == transfer);
             if found.ok_or(Mismatch::Dropped(position))?.1 != *recorded {
                 return Err(Mismatch::Outcome(position));
             }
         }
-        if listing.witnesses != body.witnesses || listing.enclosures != body.enclosures {
+        if listing::witnesses(version, offered.clone()) != body.witnesses
+            || listing::enclosures(offered) != body.enclosures
+        {
             return Err(Mismatch::Listing);
         }
-        check_trace(body, &writes)?;
+        check_trace(body, &outcomes, &writes)?;
         let results = self.conclude(Setting::of(header.round, body), writes);
         compare(header, hashed, results)
     }
@@ -199,38 +214,58 @@ impl State {
         is_right.then_some(&**body).ok_or(Mismatch::Listing)
     }
 
-    /// Settles the transfers that `body` lists, with their signatures taken for valid, and says whether
-    /// that gives its outcomes and postings.
+    /// Settles the transfers that `body` lists, which have these [`gists`](trees::gists), with their signatures taken for
+    /// valid. Says whether that gives its outcomes and postings.
     pub(crate) fn settle_listed(
         &self,
         body: &Body,
+        gists: &[Vec<Gist>],
         hashes: RunningHashes,
     ) -> (Result<(), Mismatch>, Writes) {
-        let transfers: Vec<_> = body.ordered().iter().map(|(transfer, _)| transfer).collect();
-        let proved =
-            body.transfers.iter().map(|(_, it)| Some(*it != Outcome::Rejected(Reason::BadProof)));
-        let form = Form::Listed(body, hashes);
-        let gated = self.gate_as(form, &transfers);
-        let (outcomes, writes) = self.rerun((form, body.clock_ms), &transfers, &gated, proved);
-        (check_outcomes(body, &outcomes).and(check_trace(body, &writes)), writes)
+        let (form, listed) = (Form::Listed(body, hashes), body.ordered());
+        let firsts = (0..listed.len()).step_by(gists.first().map_or(1, Vec::len));
+        let each =
+            parallel::map_jobs(listed.len(), firsts.zip(gists).collect(), |(first, gists)| {
+                let some = &listed[first..listed.len().min(first + gists.len())];
+                let offers = Vec::from_iter(some.iter().map(|(transfer, _)| (transfer, None)));
+                let gated = self.gate_some(form, &offers, |_| ());
+                let orders = some.iter().zip(&gated).map(|((transfer, outcome), gated)| {
+                    let proved = Some(*outcome != Outcome::Rejected(Reason::BadProof));
+                    (&transfer.order, self.clear(gated, proved))
+                });
+                let recorded = Vec::from_iter(some.iter().map(|(_, outcome)| *outcome));
+                // No body lists a bulk, and this one's form may be unchecked.
+                let orders = orders.take_while(|(order, _)| !order.action.is_bulk());
+                (self.row(first, orders, gists), recorded)
+            });
+        let (mut rows, recorded): (Vec<_>, Vec<_>) = each.into_iter().unzip();
+        let (outcomes, settled) = self.settle((form, body.clock_ms), &mut rows, listed.len());
+        let writes = settled.writes(&outcomes);
+        let verdict = check_outcomes(recorded.iter().flatten(), &outcomes.each);
+        (verdict.and(check_trace(body, &outcomes, &writes)), writes)
     }
 
-    /// `gated` and [`proved`](Judged::proved) have an item for each of `transfers`.
-    fn rerun(
+    /// `cleared` has an item for each of `signed`.
+    fn settle_signed(
         &self,
-        (form, clock_ms): (Form<'_>, u64),
-        transfers: &[&Transfer],
-        gated: &[Gated],
-        proved: impl Iterator<Item = Option<bool>>,
-    ) -> (Vec<Option<Outcome>>, Writes) {
-        let orders = transfers.iter().map(|transfer| &transfer.order);
-        let mut cleared = vec![None; orders.clone().map(Order::member_count).sum()];
-        let each = orders.clone().zip(gated).zip(proved);
-        self.clear(
-            each.map(|((order, gated), proved)| Judged { order, gated, proved }),
-            cleared.iter_mut(),
-        );
-        self.settle((form, clock_ms), orders, &[&cleared])
+        clock_ms: u64,
+        signed: &[Transfer],
+        cleared: &[Option<Cleared>],
+    ) -> (Outcomes, Writes) {
+        let (stretches, mut count) = (Stretch::all_of(signed), 0);
+        let mut placed = Vec::with_capacity(stretches.len());
+        for stretch in &stretches {
+            placed.push((count, stretch));
+            count += stretch.members;
+        }
+        let mut rows = parallel::map_jobs(count, placed, |(first, stretch): (usize, &Stretch)| {
+            let orders =
+                stretch.positions.clone().map(|at| (&signed[at].order, cleared[at].as_ref()));
+            self.row(first, orders, &stretch.hashes(signed).gists)
+        });
+        let (outcomes, settled) = self.settle((Form::Signed, clock_ms), &mut rows, count);
+        let writes = settled.writes(&outcomes);
+        (outcomes, writes)
     }
 }
 
@@ -241,16 +276,19 @@ impl<'a> Setting<'a> {
     }
 }
 
-fn check_trace(body: &Body, writes: &Writes) -> Result<(), Mismatch> {
-    if writes.trace.expiries != body.expiries() {
+fn check_trace(body: &Body, outcomes: &Outcomes, writes: &Writes) -> Result<(), Mismatch> {
+    if outcomes.expiries != body.expiries() {
         return Err(Mismatch::Expiries);
     }
     if writes.trace.postings == body.postings { Ok(()) } else { Err(Mismatch::Postings) }
 }
 
-/// `outcomes` are those that settlement has given to the transfers that `body` lists.
-fn check_outcomes(body: &Body, outcomes: &[Option<Outcome>]) -> Result<(), Mismatch> {
-    for (position, ((_, recorded), outcome)) in body.transfers.iter().zip(outcomes).enumerate() {
+/// `outcomes` are those that settlement has given to the transfers that a body lists.
+fn check_outcomes<'a>(
+    recorded: impl Iterator<Item = &'a Outcome>,
+    outcomes: &[Option<Outcome>],
+) -> Result<(), Mismatch> {
+    for (position, (recorded, outcome)) in recorded.zip(outcomes).enumerate() {
         if outcome.ok_or(Mismatch::Dropped(position))? != *recorded {
             return Err(Mismatch::Outcome(position));
         }
@@ -264,7 +302,7 @@ fn compare(
     hashed: Hashed,
     results: Results<Transition>,
 ) -> Result<Execution, Mismatch> {
-    let Hashed { body, contents, paths } = hashed;
+    let Hashed { body, contents, paths, ids, .. } = hashed;
     if results.controls != body.controls {
         return Err(Mismatch::Controls);
     }
@@ -272,7 +310,7 @@ fn compare(
         body,
         contents,
         paths: Arc::new(paths),
-        ids: Arc::new(results.trace.ids),
+        ids,
         logged: Arc::new(results.trace.logged),
         transition: results.effect,
     };

@@ -51,7 +51,7 @@ impl Verdict {
         self.keys == sender.keys
     }
 
-    /// As [`Judged::proved`](crate::clear::Judged::proved).
+    /// As [`State::clear`](crate::State::clear) takes it.
     #[inline]
     pub fn proved_if_signed(&self) -> Option<bool> {
         self.signed.ok().map(|()| self.proved)

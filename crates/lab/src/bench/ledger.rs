@@ -1,6 +1,7 @@
 //! `bench ledger`: what a payment costs a validator, from the bytes of its batch to the state root.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::bail;
 use keyturn::failure::Result;
@@ -12,7 +13,7 @@ use keyturn_chain::{
     Payment, Reference, Round, ValidatorId, Weight, decode, encode,
 };
 use keyturn_crypto::{Hash, ProtocolVersion, Suite};
-use keyturn_ledger::{Batch, Bundle, Restore, State, allocation};
+use keyturn_ledger::{Batch, Bundle, PreVerified, Restore, State, allocation};
 use rand::prelude::*;
 use rand_distr::Zipf;
 use rayon::prelude::*;
@@ -65,8 +66,12 @@ struct Figures {
     /// To decode and hash the batches.
     receive_us: f64,
     pre_verify_us: f64,
-    /// All that is left between the last signature check and the header.
+    /// The batches arrive before the last block is applied, and pass the gate again after it.
+    gate_again_us: f64,
+    /// All that is left between that and the header.
     execute_us: f64,
+    /// To make the body, once the vote is on its way.
+    list_us: f64,
     /// To encode the batches and the body for the disk.
     encode_us: f64,
     /// To change the state, and free the block's memory.
@@ -170,14 +175,20 @@ impl Bench {
             self.open_dated(&mut state, &mut history)?;
         }
         let mut rng = StdRng::seed_from_u64(self.args.seed);
-        let (mut steps, mut tip, mut body_bytes) = ([const { Vec::new() }; 6], None, 0);
+        let (mut steps, mut tip, mut body_bytes) = ([const { Vec::new() }; 8], None, 0);
+        let mut uncommitted = None;
         for _ in 0..self.args.blocks {
             let sent = self.batches(&state, &mut rng)?;
-            let received = |bytes: &Vec<u8>| decode(bytes).map(Arc::<Batch>::new);
+            let received = |bytes: &Vec<u8>| Batch::decode_first(&mut &bytes[..]).map(Arc::new);
             let (batches, receive) =
                 self.time(|| sent.iter().map(received).collect::<Result<Vec<_>, _>>());
             let batches = batches?;
             let (mut pre_verified, pre_verify) = self.time(|| state.pre_verify(&batches));
+            let ((), apply) = self.time(|| uncommitted.take().map_or((), |it| state.apply(it)));
+            let ((), gate_again) = self.time(|| {
+                pre_verified.iter_mut().for_each(PreVerified::reopen);
+                state.pre_verify_next(&mut pre_verified, Duration::MAX);
+            });
             // Every reference here is new. `bench references` times the index.
             for batch in &mut pre_verified {
                 let Some(query) = batch.query(&state) else { continue };
@@ -185,7 +196,8 @@ impl Bench {
                 batch.take_answer(query.answer(state.height(), unused)?);
             }
             let (block, execute) =
-                self.time(|| state.execute(Round(0), 0, Hash::default(), &pre_verified));
+                self.time(|| state.execute_for_header(Round(0), 0, Hash::default(), &pre_verified));
+            let (block, list) = self.time(|| block.finish());
             if self.args.forged == 0 && block.body.transfers.len() != self.args.transfers as usize {
                 bail!("a block dropped payments: bulks need protocol version 3");
             }
@@ -197,19 +209,28 @@ impl Bench {
             });
             let (replayed, replay) = self.time(|| state.replay(&header, block.body.clone()));
             replayed?;
-            let ((), apply) = self.time(|| {
-                state.apply(block);
-                drop((batches, pre_verified));
-            });
-            let times = [receive, pre_verify, execute, encoding, apply, replay];
+            uncommitted = Some(block);
+            let ((), free) = self.time(|| drop((batches, pre_verified)));
+            let times =
+                [receive, pre_verify, gate_again, execute, list, encoding, apply + free, replay];
             steps.iter_mut().zip(times).for_each(|(all, ms)| all.push(ms));
             history.push(header.hash());
             tip = Some(header);
         }
+        uncommitted.into_iter().for_each(|block| state.apply(block));
         steps.iter_mut().for_each(|step| step.sort_by(f64::total_cmp));
         let each_us = |step: &Vec<f64>| step[step.len() / 2] * 1e3 / f64::from(self.args.transfers);
-        let [receive_us, pre_verify_us, execute_us, encode_us, apply_us, replay_us] =
-            steps.each_ref().map(each_us);
+        let all_us = steps.each_ref().map(each_us);
+        let [
+            receive_us,
+            pre_verify_us,
+            gate_again_us,
+            execute_us,
+            list_us,
+            encode_us,
+            apply_us,
+            replay_us,
+        ] = all_us;
         let rss_mb =
             keyturn_node::Memory::of_this_process().map(|memory| memory.resident_bytes / 1_000_000);
         let (snapshot_mb, [freeze_ms, chunks_ms, restore_ms]) =
@@ -218,15 +239,15 @@ impl Bench {
         Ok(Figures {
             receive_us: round(receive_us),
             pre_verify_us: round(pre_verify_us),
+            gate_again_us: round(gate_again_us),
             execute_us: round(execute_us),
+            list_us: round(list_us),
             encode_us: round(encode_us),
             apply_us: round(apply_us),
             replay_us: round(replay_us),
-            transfers_per_s: (1e6
-                / (receive_us + pre_verify_us + execute_us + encode_us + apply_us))
-                .round(),
+            transfers_per_s: (1e6 / (all_us.iter().sum::<f64>() - replay_us)).round(),
             body_bytes_a_payment: body_bytes / self.args.transfers as usize,
-            slowest_apply_ms: round(steps[4].last().copied().unwrap_or_default()),
+            slowest_apply_ms: round(steps[6].last().copied().unwrap_or_default()),
             rss_mb,
             snapshot_mb,
             freeze_ms: round(freeze_ms),

@@ -133,18 +133,29 @@ impl Accounts {
         &self,
         ids: impl Iterator<Item = &'a AccountId> + Clone,
     ) -> Vec<Option<u32>> {
-        let guesses = self.guesses(ids.clone());
-        self.warm(guesses.iter().flatten().copied());
+        self.numbers_warming(ids, |number| self.records.warm(number))
+    }
+
+    /// As [`Self::numbers`], for a caller that will not read the records.
+    pub fn numbers_alone<'a>(
+        &self,
+        ids: impl Iterator<Item = &'a AccountId> + Clone,
+    ) -> Vec<Option<u32>> {
+        self.numbers_warming(ids, |number| self.records.warm_id(number))
+    }
+
+    fn numbers_warming<'a>(
+        &self,
+        ids: impl Iterator<Item = &'a AccountId> + Clone,
+        warm: impl Fn(u32),
+    ) -> Vec<Option<u32>> {
+        let guesses = self.numbers.guesses(ids.clone().map(key));
+        guesses.iter().flatten().for_each(|number| warm(*number));
         let confirm = |(id, guess): (&AccountId, Option<u32>)| match guess? {
             number if self.record(number).posting.account == *id => Some(number),
             _ => self.number(id),
         };
         ids.zip(guesses).map(confirm).collect()
-    }
-
-    /// For each id, `None` if it has no account, and otherwise a number that is most likely its own.
-    pub fn guesses<'a>(&self, ids: impl Iterator<Item = &'a AccountId>) -> Vec<Option<u32>> {
-        self.numbers.guesses(ids.map(key))
     }
 
     #[inline(always)]
@@ -205,15 +216,14 @@ impl Accounts {
 
     /// The new roots of groups, when there are `count` accounts.
     fn group_roots(&self, groups: &[Group<'_>], count: u32, widths: &KeyWidths) -> Vec<Hash> {
-        self.warm(groups.iter().flat_map(|&(group, _)| tree::members(group, count)));
-        tree::group_roots(groups.iter().flat_map(|&(group, changed)| {
-            tree::members(group, count).map(move |number| {
-                let new = changed.iter().find(|(changed, _)| *changed == number);
-                widths.leaf(
-                    number,
-                    new.map_or_else(|| self.record(number), |(_, record)| record.view()),
-                )
-            })
+        let mut each = Vec::with_capacity(groups.len() * GROUP_ACCOUNTS as usize);
+        for &(group, changed) in groups {
+            let new = |number| changed.iter().find(|it| it.0 == number).map(|(_, record)| record);
+            each.extend(tree::members(group, count).map(|number| (number, new(number))));
+        }
+        self.warm(each.iter().filter(|(_, new)| new.is_none()).map(|(number, _)| *number));
+        tree::group_roots(each.iter().map(|&(number, new)| {
+            widths.leaf(number, new.map_or_else(|| self.record(number), Record::view))
         }))
     }
 

@@ -70,6 +70,14 @@ impl Pages {
         self.pages.get(page).inspect(|page| page.warm(slot));
     }
 
+    /// Brings only its id into the cache.
+    #[inline]
+    pub fn warm_id(&self, number: u32) {
+        let (page, slot) = place(number);
+        let id = self.pages.get(page).map(|page| &page.get(slot).posting.account.0);
+        std::hint::black_box(id.map(|id| id[0] ^ id[31]));
+    }
+
     /// Brings into the cache all that replacing a record touches.
     #[inline]
     pub fn warm_for_writing(&self, number: u32) {

@@ -68,12 +68,6 @@ impl Record {
         Self::new(AccountId::default(), AccountKeys::Ed25519([0; 32]), Amount(0))
     }
 
-    /// Brings the running hash of its entries into the cache.
-    #[inline]
-    pub fn warm_hash(&self) {
-        std::hint::black_box([self.posting.entries_hash.0[0], self.posting.entries_hash.0[31]]);
-    }
-
     #[inline]
     pub fn view(&self) -> View<'_> {
         View { posting: &self.posting, standing: self.standing, keys: &self.keys }

@@ -1,14 +1,14 @@
 //! The rules of protocol version 4 that no later version has: sent records, and the long orders that
 //! name them. They are frozen, since stored blocks keep their verdicts.
 
+use borsh::BorshSerialize;
 use keyturn_chain::SentOrder;
-use keyturn_crypto::Hash;
+use keyturn_crypto::Domain;
 
-use super::entries::Share;
 use super::members::Member;
-use super::running::{Chained, Unhashed};
+use super::running::{self, Link};
 use super::settlement::{Decided, Settlement};
-use crate::accounts::Record;
+use super::touched::Touched;
 use crate::rules::Rules;
 
 /// The newest order with an `after`.
@@ -28,7 +28,7 @@ impl Settlement<'_> {
     /// Whether the long order of `member` is taken. The gate saw that its sender had sent nothing
     /// else before this block. Its first outcome voids it, so it waits for room for all its members.
     fn takes_long(&mut self, member: &Member<'_>) -> bool {
-        let first = member.place - member.index;
+        let first = member.place - u32::from(member.index);
         if let Some(known) = self.long_order.filter(|known| known.first == first) {
             return known.is_taken;
         }
@@ -40,25 +40,32 @@ impl Settlement<'_> {
     }
 }
 
-/// Adds the orders of a `share` of the accounts to their sent records. Their postings must still be those
-/// from before the block.
-pub fn record_sent(share: &mut Share<'_>, rules: &Rules<'_>, decided: &[Decided<'_>]) {
-    share.posted().for_each(|(record, _)| _ = record.start_sent());
-    let mut orders = Unhashed::new();
-    for &Decided { member: Member { sender, cleared, .. }, outcome } in decided {
-        let Some(at) = share.place_of(*sender) else { continue };
-        share.records[at].1.start_sent().count(rules.height);
-        let order = SentOrder { transfer: cleared.id, reference: cleared.held.reference, outcome };
-        orders.push(at, order, share.records);
+/// Adds the orders to their senders' sent records. The postings must still be those from before the block.
+pub fn record_sent(touched: &mut Touched<'_>, rules: &Rules<'_>, decided: &[Decided<'_>]) {
+    let Touched { records, posted, .. } = touched;
+    posted.iter().for_each(|slot| _ = records[*slot as usize].1.start_sent());
+    let mut counts = vec![0; records.len()];
+    for Decided { member, .. } in decided {
+        records[member.sender as usize].1.start_sent().count(rules.height);
+        counts[member.sender as usize] += 1;
     }
-    orders.finish(share.records);
+    let links = decided.iter().map(|it| (it.member.sender, it));
+    let before = |slot| records[slot as usize].1.sent().hash;
+    for (slot, hash) in running::extend((), counts.into_iter(), links, before) {
+        records[slot as usize].1.start_sent().hash = hash;
+    }
 }
 
-impl Chained for SentOrder {
-    const DOMAIN: keyturn_crypto::Domain = SentOrder::DOMAIN;
+impl Link for &Decided<'_> {
+    const DOMAIN: Domain = SentOrder::DOMAIN;
+    type Common = ();
 
-    #[inline]
-    fn running_hash(record: &mut Record) -> &mut Hash {
-        &mut record.start_sent().hash
+    fn warm(&self) {
+        std::hint::black_box(self.member.gist.created);
+    }
+
+    fn item(&self, (): ()) -> impl BorshSerialize {
+        let Decided { member, outcome } = **self;
+        SentOrder { transfer: member.gist.id, reference: member.gist.reference, outcome }
     }
 }

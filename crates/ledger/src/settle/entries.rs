@@ -1,154 +1,164 @@
-//! Brings the accounts up to date with a block's entries. Each core takes a share of the accounts.
+//! Brings the accounts up to date with a block's entries.
 
-use keyturn_chain::{Entry, Height, Memory, Order, Outcome, Place, TransferId};
+use borsh::BorshSerialize;
+use keyturn_chain::{
+    AccountId, Amount, Details, Entry, Height, LogKey, Memory, Outcome, Place, Role,
+};
 use keyturn_crypto::{Domain, Hash, Rule};
 
-use super::running::{Chained, Unhashed};
+use super::members::Member;
+use super::running::{self, Link};
 use super::settlement::Decided;
 use super::touched::{Line, Tally, Touched};
 use super::{Form, RunningHashes, early};
 use crate::accounts::Record;
-use crate::parallel;
+use crate::clear::Gist;
+use crate::parallel::{self, ITEMS_A_JOB};
 use crate::rules::Rules;
 
-/// How many entries' accounts are fetched from memory together. They must then stay in the cache.
-const LOOK_AHEAD: usize = 256;
-
-/// The accounts from the slot `first` on.
-pub struct Share<'a> {
-    first: u32,
-    pub records: &'a mut [(u32, Record)],
-    tallies: &'a [Tally],
-}
-
+/// `expired` has the members of the positions after those that were `decided`. It gives the reference that each
+/// of those has used.
 pub fn post(
     rules: &Rules<'_>,
     form: Form<'_>,
-    (decided, expired): (&[Decided<'_>], &[(TransferId, &Order)]),
+    (decided, expired): (&[Decided<'_>], &[Member<'_>]),
     touched: &mut Touched<'_>,
-) {
+) -> Vec<LogKey> {
+    if rules.has(Rule::SentRecords) && !rules.has(Rule::LastingReferences) {
+        early::record_sent(touched, rules, decided);
+    }
     let Touched { records, tallies, posted, lines, .. } = touched;
-    let trusted = match form {
-        Form::Listed(body, RunningHashes::Trusted) => Some(&body.postings),
-        _ => None,
+    let hash = || {
+        if let Form::Listed(body, RunningHashes::Trusted) = form {
+            posted.iter().zip(&body.postings).map(|(slot, it)| (*slot, it.entries_hash)).collect()
+        } else {
+            let links = lines.iter().map(|&Line { slot, position, role, balance }| {
+                let (member, outcome) = match decided.get(position as usize) {
+                    Some(decided) => (decided.member, decided.outcome),
+                    None => (&expired[position as usize - decided.len()], Outcome::Expired),
+                };
+                (
+                    slot,
+                    EntryLink {
+                        source: Source::of(member, role),
+                        balance,
+                        position,
+                        role,
+                        outcome,
+                    },
+                )
+            });
+            let before = |slot| records[slot as usize].1.posting.entries_hash;
+            running::extend(rules.height, tallies.iter().map(|it| it.entries), links, before)
+        }
     };
-    parallel::for_each(decided.len(), shares(records, tallies, lines.len()), |mut share| {
-        if rules.has(Rule::LastingReferences) {
-            share.update_profiles(rules, decided);
-        } else if rules.has(Rule::SentRecords) {
-            early::record_sent(&mut share, rules, decided);
-        }
-        for (Record { posting, .. }, tally) in share.posted() {
-            posting.balance = tally.balance;
-            posting.entries += u64::from(tally.entries);
-        }
-        if trusted.is_none() {
-            share.hash(Entries { height: rules.height, decided, expired }, lines);
+    let note = || {
+        let mut news = vec![News::default(); tallies.len()];
+        let used = Vec::from_iter(decided.iter().map(|Decided { member, .. }| {
+            let latest = &mut news[member.sender as usize].latest_created;
+            *latest = member.gist.created.max(*latest);
+            member.held()
+        }));
+        (news, used)
+    };
+    let (hashes, (mut news, used)): (Vec<_>, _) = parallel::join(decided.len(), hash, note);
+    hashes.iter().for_each(|(slot, hash)| news[*slot as usize].hash = Some(hash));
+    let jobs = records.chunks_mut(ITEMS_A_JOB).zip(tallies.chunks(ITEMS_A_JOB));
+    let jobs = jobs.zip(news.chunks(ITEMS_A_JOB)).collect();
+    parallel::for_each(news.len(), jobs, |((records, tallies), news): ((&mut [_], _), _)| {
+        for (((_, record), tally), news) in records.iter_mut().zip(tallies).zip(news) {
+            update(record, tally, news, rules);
         }
     });
-    for (&slot, posting) in posted.iter().zip(trusted.into_iter().flatten()) {
-        records[slot as usize].1.posting.entries_hash = posting.entries_hash;
-    }
+    used
 }
 
-/// The shares have about as many of the `entries` each, however unevenly the accounts are used.
-fn shares<'a>(
-    mut records: &'a mut [(u32, Record)],
-    mut tallies: &'a [Tally],
-    entries: usize,
-) -> Vec<Share<'a>> {
-    let most = entries.div_ceil(parallel::cores_for(entries / 2));
-    let (mut shares, mut first) = (Vec::new(), 0);
-    while !tallies.is_empty() {
-        let mut taken = 0;
-        let last = tallies.iter().position(|tally| {
-            taken += tally.entries as usize;
-            taken > most
-        });
-        let len = last.map_or(tallies.len(), |last| last + 1);
-        let own = records.split_off_mut(..len).zip(tallies.split_off(..len));
-        let (records, tallies) = own.expect("each record has a tally");
-        shares.push(Share { first, records, tallies });
-        first += len as u32;
-    }
-    shares
+/// What a block does to an account beyond its tally.
+#[derive(Clone, Copy, Default)]
+struct News<'a> {
+    /// The highest `created` of its own orders, or 0.
+    latest_created: u64,
+    hash: Option<&'a Hash>,
 }
 
-impl Share<'_> {
-    /// Where it has the account at `slot`, if it does.
-    #[inline]
-    pub fn place_of(&self, slot: u32) -> Option<usize> {
-        Some(slot.wrapping_sub(self.first) as usize).filter(|at| *at < self.records.len())
-    }
-
-    /// Those that have got entries.
-    pub fn posted(&mut self) -> impl Iterator<Item = (&mut Record, &Tally)> {
-        let records = self.records.iter_mut().map(|(_, record)| record);
-        records.zip(self.tallies).filter(|(_, tally)| tally.entries > 0)
-    }
-
-    fn update_profiles(&mut self, rules: &Rules<'_>, decided: &[Decided<'_>]) {
-        let mut has_dated = false;
-        for (record, tally) in self.posted() {
-            let profile = record.start_profile();
-            has_dated |= matches!(profile.memory, Memory::Dated(_));
-            if tally.undated > 0 {
-                profile.logged.add(rules.epoch, tally.undated);
-            }
+#[inline]
+fn update(record: &mut Record, tally: &Tally, news: &News<'_>, rules: &Rules<'_>) {
+    if tally.entries > 0 && rules.has(Rule::LastingReferences) {
+        let profile = record.start_profile();
+        if tally.undated > 0 {
+            profile.logged.add(rules.epoch, tally.undated);
         }
-        for Decided { member, .. } in if has_dated { decided } else { &[] } {
-            let Some(at) = self.place_of(member.sender) else { continue };
-            let (_, details) = member.whole.label(member.index as usize);
-            let memory = &mut self.records[at].1.start_profile().memory;
-            if let (Some(created), Memory::Dated(floor)) = (details.created, memory) {
-                floor.cover(created, rules.height, rules.window_blocks);
-            }
+        if let (1.., Memory::Dated(floor)) = (news.latest_created, &mut profile.memory) {
+            floor.cover(news.latest_created, rules.height, rules.window_blocks);
         }
     }
-
-    fn hash(&mut self, entries: Entries<'_>, lines: &[Line]) {
-        let (mut unhashed, mut own) = (Unhashed::new(), Vec::with_capacity(LOOK_AHEAD));
-        for some in lines.chunks(LOOK_AHEAD) {
-            own.extend(some.iter().filter_map(|line| Some((self.place_of(line.slot)?, line))));
-            own.iter().for_each(|&(at, _)| self.records[at].1.warm_hash());
-            own.iter()
-                .filter_map(|(_, line)| entries.decided.get(line.position as usize))
-                .for_each(|it| it.member.warm());
-            own.drain(..).for_each(|(at, line)| unhashed.push(at, entries.of(line), self.records));
-        }
-        unhashed.finish(self.records);
-    }
+    record.posting.balance = tally.balance;
+    record.posting.entries += u64::from(tally.entries);
+    news.hash.inspect(|hash| record.posting.entries_hash = **hash);
 }
 
-impl Chained for Entry {
-    const DOMAIN: Domain = Entry::DOMAIN;
-
-    #[inline]
-    fn running_hash(record: &mut Record) -> &mut Hash {
-        &mut record.posting.entries_hash
-    }
-}
-
-/// What makes a block's entries of their lines.
 #[derive(Clone, Copy)]
-struct Entries<'a> {
-    height: Height,
-    decided: &'a [Decided<'a>],
-    expired: &'a [(TransferId, &'a Order)],
+struct EntryLink<'a> {
+    source: Source<'a>,
+    balance: Amount,
+    position: u32,
+    role: Role,
+    outcome: Outcome,
 }
 
-impl Entries<'_> {
+#[derive(Clone, Copy)]
+enum Source<'a> {
+    /// A plain payment, and the entry's counterparty.
+    Plain(&'a Gist, &'a AccountId),
+    Other(&'a Member<'a>),
+}
+
+impl<'a> Source<'a> {
     #[inline]
-    fn of(&self, &Line { position, role, balance, .. }: &Line) -> Entry {
-        let (listed, outcome) = match self.decided.get(position as usize) {
-            Some(&Decided { member, outcome }) => {
-                ((member.cleared.id, member.whole, member.index as usize), outcome)
+    fn of(member: &'a Member<'a>, role: Role) -> Self {
+        match member.pays().filter(|_| member.is_plain) {
+            Some((receiver, _)) if role == Role::Payer => Self::Plain(member.gist, receiver),
+            Some(_) => Self::Plain(member.gist, &member.whole.sender),
+            None => Self::Other(member),
+        }
+    }
+}
+
+impl Link for EntryLink<'_> {
+    const DOMAIN: Domain = Entry::DOMAIN;
+    type Common = Height;
+
+    #[inline]
+    fn warm(&self) {
+        match self.source {
+            Source::Plain(gist, AccountId(other)) => {
+                std::hint::black_box(gist.id.0[0] ^ other[0] ^ other[31]);
             }
-            None => {
-                let (id, order) = self.expired[position as usize - self.decided.len()];
-                ((id, order, 0), Outcome::Expired)
+            Source::Other(member) => member.warm(),
+        }
+    }
+
+    #[inline(always)]
+    fn item(&self, height: Height) -> impl BorshSerialize {
+        let &Self { source, balance, position, role, outcome } = self;
+        match source {
+            Source::Plain(&Gist { id, reference, amount, created }, &counterparty) => Entry {
+                height,
+                position,
+                transfer: id,
+                reference,
+                details: Details { created: (created > 0).then_some(created), ..Details::NONE },
+                annex: None,
+                role,
+                counterparty,
+                amount,
+                outcome,
+                balance,
+            },
+            Source::Other(member) => {
+                let listed = (member.gist.id, member.whole, member.index.into());
+                Entry::of_member(Place { height, position }, listed, outcome, role, balance)
             }
-        };
-        Entry::of_member(Place { height: self.height, position }, listed, outcome, role, balance)
+        }
     }
 }

@@ -25,10 +25,7 @@ impl Settlement<'_> {
     fn room_for(&self, member: &Member<'_>) -> Option<Room> {
         let (receiver, _) = member.whole.holds(member.index as usize)?;
         let asset = self.touched.tally(member.sender).asset;
-        Some(
-            self.state
-                .room_for((member.cleared.held.sender, &member.whole.sender, asset), receiver),
-        )
+        Some(self.state.room_for((member.number, &member.whole.sender, asset), receiver))
     }
 
     /// Whether `member` is a hold that is dropped, and not rejected, for want of room. A block makes no
@@ -45,7 +42,7 @@ impl Settlement<'_> {
     }
 
     pub fn hold(&mut self, member: &Member<'_>, deadline: Option<u64>) -> Decision {
-        let asking = (member.cleared.id, member.whole, member.index as usize);
+        let asking = (member.gist.id, member.whole, member.index as usize);
         let hold = Hold::of_member(asking, self.rules.height, self.rules.window_blocks);
         let (hold, room) = hold.zip(self.room_for(member)).expect("it asks for a hold");
         let hold = Hold { deadline, is_interbank: matches!(room, Room::Interbank { .. }), ..hold };

@@ -23,7 +23,7 @@ impl Settlement<'_> {
         let (id, keys) = (AccountId::in_asset(code, kind, keys), self.usable(keys)?);
         require(self.rules.is_open_to(&keys), Reason::ClassicalClosed)?;
         require(self.find(&id).is_none(), Reason::AccountExists)?;
-        let (opener, number) = (member.cleared.held.sender, self.touched.accounts);
+        let (opener, number) = (member.number, self.touched.accounts);
         require(self.rules.has_room_after(number), Reason::TooManyAccounts)?;
         require(self.quotas.allows(opener, number), Reason::NoQuota)?;
         self.debit(member.sender, Role::Opener, amount)?;
@@ -41,7 +41,7 @@ impl Settlement<'_> {
 
     pub fn rekey(&mut self, member: &Member<'_>, keys: &Owner) -> Decision {
         let keys = self.usable(keys)?;
-        require(member.cleared.proved, Reason::BadProof)?;
+        require(member.proved, Reason::BadProof)?;
         let present = &self.touched.record_mut(member.sender).keys;
         require(self.rules.allows_rekey(present, &keys), Reason::WeakerKeys)?;
         self.replace_keys(member.sender, keys)

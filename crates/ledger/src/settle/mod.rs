@@ -20,16 +20,16 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use keyturn_chain::{
-    Amount, AssetId, Body, Hold, LogEntry, LogKey, Order, Outcome, Posting, Reason, Transfer,
-    TransferId,
+    Amount, AssetId, Body, Hold, LogEntry, LogKey, Outcome, Posting, Reason, Transfer,
 };
 use keyturn_crypto::Rule;
 use keyturn_governance::Quotas;
 
 use self::members::Member;
+pub use self::members::Row;
 use self::settlement::{Decided, Settlement};
 use crate::accounts::Record;
-use crate::clear::Cleared;
+use crate::clear::Gist;
 use crate::registers::Book;
 use crate::rules::Rules;
 use crate::{State, parallel};
@@ -98,31 +98,48 @@ pub struct Writes {
 pub struct Trace {
     /// In order of the accounts' first entries.
     pub postings: Vec<Posting>,
-    /// Of each transfer that the body lists.
-    pub ids: Vec<TransferId>,
     pub logged: Vec<LogEntry>,
-    pub expiries: Vec<(Transfer, Outcome)>,
 }
 
+/// All that a body lists.
+#[derive(Debug, Clone)]
+pub struct Outcomes {
+    /// For each member of the block's orders. `None` if it is not cleared, repeats one of this block, or
+    /// finds no room.
+    pub each: Vec<Option<Outcome>>,
+    pub expiries: Vec<(Transfer, Outcome)>,
+    pub expiry_gists: Vec<Gist>,
+}
+
+/// A block whose outcomes are decided, and whose accounts have yet to get their entries.
+pub struct Settled<'a>(Settlement<'a>);
+
 impl State {
-    /// Settles a block's `orders`. The lists in `cleared`, joined, have a place for each member, and
-    /// so have the outcomes: `None` if it is not cleared, repeats one of this block, or finds no room.
+    /// Settles the `rows` of a block whose orders have this many members, cleared or not.
     pub(crate) fn settle<'a>(
         &'a self,
         (form, clock_ms): (Form<'a>, u64),
-        orders: impl Iterator<Item = &'a Order>,
-        cleared: &[&'a [Option<Cleared>]],
-    ) -> (Vec<Option<Outcome>>, Writes) {
-        let (members, touched) = members::fetch(&self.accounts, orders, cleared);
+        rows: &'a mut [Row<'_>],
+        places: usize,
+    ) -> (Outcomes, Settled<'a>) {
+        let touched = members::fetch(&self.accounts, rows);
         let time_ms = self.clock_after(clock_ms).time_ms();
-        let mut settlement = Settlement::new(self, (form, time_ms), touched, members.len());
-        settlement.take(&members);
+        let mut settlement = Settlement::new(self, (form, time_ms), touched, places);
+        rows.iter().for_each(|row| settlement.take(row.members()));
         let expiries = settlement.expire();
-        let expired = expiries.iter().map(|(transfer, _)| &transfer.order);
-        let expired = Vec::from_iter(Order::ids(expired.clone()).zip(expired));
+        let expiry_gists = Gist::of_each(expiries.iter().map(|(it, _)| &it.order));
         settlement.add_new_asset();
+        let each = std::mem::take(&mut settlement.outcomes);
+        (Outcomes { each, expiries, expiry_gists }, Settled(settlement))
+    }
+}
+
+impl Settled<'_> {
+    /// `outcomes` are those that came with it.
+    pub fn writes(self, outcomes: &Outcomes) -> Writes {
         let Settlement {
             rules,
+            form,
             decided,
             mut touched,
             quotas,
@@ -131,38 +148,35 @@ impl State {
             ended,
             books,
             timing,
+            undated,
             ..
-        } = settlement;
+        } = self.0;
+        let expired = outcomes.expiries.iter().zip(&outcomes.expiry_gists);
+        let expired =
+            Vec::from_iter(expired.map(|((it, _), gist)| Member::of_chain(&it.order, gist)));
         let account_count = touched.accounts;
-
         let post = || {
-            entries::post(&rules, form, (&decided, &expired), &mut touched);
-            (touched.postings(), touched.into_changed())
+            let used = entries::post(&rules, form, (&decided, &expired), &mut touched);
+            (touched.postings(), touched.into_changed(), used)
         };
-        let list = || {
-            let mut outcomes = vec![None; cleared.iter().map(|some| some.len()).sum()];
-            decided.iter().for_each(|it| outcomes[it.member.place as usize] = Some(it.outcome));
-            let each = decided.iter().map(|it| (it.member.cleared.id, it.member.cleared.held));
-            (outcomes, each.collect::<(Vec<_>, _)>(), logged(&decided, ended, &rules))
-        };
-        let ((postings, records), (outcomes, (mut ids, used), logged)) =
-            parallel::join(decided.len(), post, list);
-        ids.extend(expired.into_iter().map(|(id, _)| id));
-        let trace = Trace { postings, ids, logged, expiries };
-        let (holds, times) = (holds.written, timing.into_span());
-        (
-            outcomes,
-            Writes { records, used, quotas, account_count, supplies, holds, books, times, trace },
-        )
+        let log = || logged(&decided, undated, ended, &rules);
+        let ((postings, records, used), logged) = parallel::join(undated, post, log);
+        let (trace, holds, times) = (Trace { postings, logged }, holds.written, timing.into_span());
+        Writes { records, used, quotas, account_count, supplies, holds, books, times, trace }
     }
 }
 
-fn logged(decided: &[Decided<'_>], ended: Vec<LogEntry>, rules: &Rules<'_>) -> Vec<LogEntry> {
-    let decided = if rules.has(Rule::LastingReferences) { decided } else { &[] };
+fn logged(
+    decided: &[Decided<'_>],
+    undated: usize,
+    ended: Vec<LogEntry>,
+    rules: &Rules<'_>,
+) -> Vec<LogEntry> {
+    let decided = if undated > 0 && rules.has(Rule::LastingReferences) { decided } else { &[] };
     let mut entries = Vec::with_capacity(decided.len());
     entries.extend((0..).zip(decided).filter_map(|(position, &Decided { member, outcome })| {
-        let Cleared { id: transfer, held: key, log_room, .. } = *member.cleared;
-        log_room.map(|_| LogEntry { key, height: rules.height, position, transfer, outcome })
+        let (key, transfer) = member.log_room().map(|_| (member.held(), member.gist.id))?;
+        Some(LogEntry { key, height: rules.height, position, transfer, outcome })
     }));
     if !ended.is_empty() {
         entries.extend(ended);

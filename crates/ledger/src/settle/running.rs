@@ -1,94 +1,112 @@
 //! Extends many accounts' running hashes side by side.
+//!
+//! One account's items must be hashed in turn. So accounts with about as many items go together, and
+//! each step takes the next item of each.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
 
 use borsh::BorshSerialize;
 use keyturn_crypto::{Domain, Hash};
 
-use crate::accounts::Record;
+use crate::parallel;
 
-/// As many messages as the accelerator hashes at once.
-const QUEUES: usize = 16;
-/// An account with more than a sixteenth of all items outruns the others. Its queue is hashed alone at
-/// this length, while it is still in the cache. Several whole bulks fit.
-const LONGEST_QUEUE: usize = 1024;
-const VACANT: u32 = u32::MAX;
+/// As many messages as the accelerator hashes at once. Under half as many are quicker one by one.
+const LANES: usize = 16;
+/// So few that what they are made of stays in the cache between being fetched and being hashed.
+const ITEMS_AT_A_TIME: usize = 512;
+/// An account with this part of all items is a job of its own, or its company would be the longest job.
+const BUSY_PART: usize = 64;
 
-/// An item of one kind of running hash.
-pub trait Chained: BorshSerialize {
+/// Stands for an item of one kind of running hash.
+pub trait Link: Copy + Sync {
     /// The next hash is that of the last one and the item, in this domain.
     const DOMAIN: Domain;
+    /// What all items of a block share.
+    type Common: Copy + Sync;
 
-    fn running_hash(record: &mut Record) -> &mut Hash;
+    /// Brings into the cache what its item is made of. In a loop that does only this, the misses overlap.
+    fn warm(&self);
+    fn item(&self, common: Self::Common) -> impl BorshSerialize;
 }
 
-/// Items that are not hashed yet, in a queue for each of a few accounts. One account's must be
-/// hashed in turn, so each step takes the first of every queue.
-///
-/// The queues hold whole items, since a busy account's orders have left the cache by its turn.
-pub struct Unhashed<C> {
-    /// The place of each queue's account.
-    owners: [u32; QUEUES],
-    queues: [VecDeque<C>; QUEUES],
+/// The running hash of the account at a slot, and the links that it has yet to take in.
+struct Chain<'a, L> {
+    slot: u32,
+    hash: Hash,
+    links: &'a [L],
 }
 
-impl<C: Chained> Unhashed<C> {
-    pub fn new() -> Self {
-        Self { owners: [VACANT; QUEUES], queues: Default::default() }
+/// The slot and the new hash of each account that has any of `links`. `counts` says how many of those
+/// each slot has, and `before` gives its hash.
+pub fn extend<L: Link>(
+    common: L::Common,
+    counts: impl Iterator<Item = u32>,
+    links: impl Iterator<Item = (u32, L)> + Clone,
+    before: impl Fn(u32) -> Hash + Sync + Send,
+) -> Vec<(u32, Hash)> {
+    let Some((_, filler)) = links.clone().next() else { return Vec::new() };
+    let mut next = Vec::from_iter(counts);
+    let slots = (0..).zip(&next).filter(|(_, count)| **count > 0);
+    let mut slots = Vec::from_iter(slots.map(|(slot, count)| (slot, *count)));
+    slots.sort_unstable_by_key(|(_, count)| Reverse(*count));
+    let mut total = 0;
+    for &(slot, count) in &slots {
+        next[slot as usize] = total;
+        total += count;
     }
-
-    /// Queues an item of the account at `place` in `accounts`.
-    #[inline]
-    pub fn push(&mut self, place: usize, item: C, accounts: &mut [(u32, Record)]) {
-        let queue = loop {
-            match self.queue_of(place as u32).or_else(|| self.queue_of(VACANT)) {
-                Some(queue) => break queue,
-                None => self.hash_firsts(accounts),
-            }
+    let mut sorted = vec![filler; total as usize];
+    links.for_each(|(slot, link)| {
+        sorted[next[slot as usize] as usize] = link;
+        next[slot as usize] += 1;
+    });
+    let jobs = jobs(&slots, &sorted);
+    let done = parallel::map_jobs(sorted.len(), jobs, |(slots, mut links): (&[_], &[L])| {
+        let chain = |&(slot, count): &(u32, u32)| {
+            let links = links.split_off(..count as usize).expect("they were counted");
+            Chain { slot, hash: before(slot), links }
         };
-        self.owners[queue] = place as u32;
-        self.queues[queue].push_back(item);
-        if self.queues[queue].len() == LONGEST_QUEUE {
-            self.hash_queue(queue, accounts);
-        }
-    }
+        let mut chains = Vec::from_iter(slots.iter().map(chain));
+        run(common, &mut chains);
+        Vec::from_iter(chains.iter().map(|chain| (chain.slot, chain.hash)))
+    });
+    done.concat()
+}
 
-    /// Hashes all that wait.
-    pub fn finish(mut self, accounts: &mut [(u32, Record)]) {
-        while self.owners.iter().filter(|owner| **owner != VACANT).count() > QUEUES / 2 {
-            self.hash_firsts(accounts);
-        }
-        (0..QUEUES).for_each(|queue| self.hash_queue(queue, accounts));
-    }
+type Job<'a, L> = (&'a [(u32, u32)], &'a [L]);
 
-    /// It compares all at once, since a search that stops early is mispredicted.
-    #[inline]
-    fn queue_of(&self, owner: u32) -> Option<usize> {
-        let bit = |queue: usize| u32::from(self.owners[queue] == owner) << queue;
-        let matches = (0..QUEUES).fold(0, |all, queue| all | bit(queue));
-        (matches != 0).then(|| matches.trailing_zeros() as usize)
+/// Cuts `slots`, which have their counts and the busiest first, and their `links` into jobs.
+fn jobs<'a, L>(mut slots: &'a [(u32, u32)], mut links: &'a [L]) -> Vec<Job<'a, L>> {
+    let (busy, mut jobs) = (ITEMS_AT_A_TIME.max(links.len() / BUSY_PART), Vec::new());
+    while let Some(&(_, most)) = slots.first() {
+        let together = ITEMS_AT_A_TIME.div_ceil(most as usize).next_multiple_of(LANES);
+        let len = if most as usize > busy { 1 } else { together.min(slots.len()) };
+        let own = slots.split_off(..len).expect("so many are left");
+        let count = own.iter().map(|(_, count)| *count as usize).sum();
+        jobs.push((own, links.split_off(..count).expect("they were counted")));
     }
+    jobs
+}
 
-    fn hash_firsts(&mut self, accounts: &mut [(u32, Record)]) {
-        let firsts = self.owners.iter().zip(&self.queues).filter_map(|(owner, queue)| {
-            let item = queue.front()?;
-            Some((*C::running_hash(&mut accounts[*owner as usize].1), item))
-        });
-        let hashes = Hash::of_each(C::DOMAIN, firsts);
-        let owned = self.owners.iter_mut().zip(&mut self.queues).filter(|(at, _)| **at != VACANT);
-        for ((owner, queue), hash) in owned.zip(hashes) {
-            *C::running_hash(&mut accounts[*owner as usize].1) = hash;
-            queue.pop_front();
-            *owner = if queue.is_empty() { VACANT } else { *owner };
+/// The longest of `chains` come first.
+fn run<L: Link>(common: L::Common, mut chains: &mut [Chain<'_, L>]) {
+    let mut bytes = Vec::new();
+    while let Some(shortest) = chains.last().map(|chain| chain.links.len()) {
+        let steps = shortest.min(ITEMS_AT_A_TIME.div_ceil(chains.len()));
+        chains.iter().for_each(|chain| chain.links[..steps].iter().for_each(L::warm));
+        for step in 0..steps {
+            if chains.len() < LANES / 2 {
+                for Chain { hash, links, .. } in &mut *chains {
+                    *hash =
+                        Hash::of_short(L::DOMAIN, &(*hash, links[step].item(common)), &mut bytes);
+                }
+            } else {
+                let each = chains.iter().map(|it| (it.hash, it.links[step].item(common)));
+                let hashes = Hash::of_each(L::DOMAIN, each);
+                chains.iter_mut().zip(hashes).for_each(|(chain, hash)| chain.hash = hash);
+            }
         }
-    }
-
-    fn hash_queue(&mut self, queue: usize, accounts: &mut [(u32, Record)]) {
-        let place = std::mem::replace(&mut self.owners[queue], VACANT) as usize;
-        for item in &self.queues[queue] {
-            let hash = C::running_hash(&mut accounts[place].1);
-            *hash = Hash::of(C::DOMAIN, &(*hash, item));
-        }
-        self.queues[queue].clear();
+        chains.iter_mut().for_each(|chain| chain.links = &chain.links[steps..]);
+        let unfinished = chains.partition_point(|chain| !chain.links.is_empty());
+        chains = &mut chains[..unfinished];
     }
 }

@@ -64,6 +64,8 @@ pub struct Settlement<'a> {
     pub undated: usize,
     /// Whether each reference has got an outcome, by its [first claimant](Member::first_claimant).
     pub is_used: Vec<bool>,
+    /// By the members' places.
+    pub outcomes: Vec<Option<Outcome>>,
 }
 
 impl<'a> Settlement<'a> {
@@ -71,7 +73,7 @@ impl<'a> Settlement<'a> {
         state: &'a State,
         (form, time_ms): (Form<'a>, u64),
         touched: Touched<'a>,
-        members: usize,
+        places: usize,
     ) -> Self {
         let envelopes =
             if let Form::Listed(body, _) = form { &body.enclosures.envelopes[..] } else { &[] };
@@ -93,13 +95,17 @@ impl<'a> Settlement<'a> {
             long_letters: letters.filter(|(_, bytes)| *bytes > WEIGHT_BYTES).collect(),
             claimed: HashSet::new(),
             long_order: None,
-            decided: Vec::with_capacity(members),
+            decided: Vec::with_capacity(places),
             undated: 0,
-            is_used: vec![false; members],
+            is_used: vec![false; places],
+            outcomes: vec![None; places],
         }
     }
 
     pub fn take(&mut self, mut members: &'a [Member<'a>]) {
+        // A loop that does only this lets the processor overlap its cache misses.
+        let receivers = members.iter().filter_map(|member| member.receiver);
+        receivers.for_each(|slot| _ = std::hint::black_box(self.touched.tally(slot).entries));
         while let Some(first) = members.first() {
             let count = if first.whole.is_atomic() { first.whole.member_count() } else { 1 };
             let taken = members.split_off(..count).expect("an atomic bulk is cleared whole");
@@ -130,7 +136,7 @@ impl<'a> Settlement<'a> {
             _ => true,
         };
         let deciding = if self.rules.has(Rule::BoundedLog) { members } else { &members[..1] };
-        let log_room = deciding.iter().find_map(|member| member.cleared.log_room);
+        let log_room = deciding.iter().find_map(|member| member.log_room());
         // A body does not show where a bulk ends, so only its voters could hold it to the log's limits.
         let log_room = log_room.filter(|_| !self.form.is_listed());
         let log_room = log_room.map(|room| room.saturating_sub(self.touched.tally(sender).undated));
@@ -141,14 +147,16 @@ impl<'a> Settlement<'a> {
     #[inline]
     pub fn record(&mut self, member: &'a Member<'a>, decision: Decision) {
         self.is_used[member.first_claimant as usize] = true;
-        if member.cleared.log_room.is_some() {
+        if member.log_room().is_some() {
             self.touched.tallies[member.sender as usize].undated += self.weight(member);
             self.undated += 1;
         }
         if decision.is_err() {
             self.note(member.sender, member.whole.role(member.index as usize));
         }
-        self.decided.push(Decided { member, outcome: decision.unwrap_or_else(Outcome::Rejected) });
+        let outcome = decision.unwrap_or_else(Outcome::Rejected);
+        self.outcomes[member.place as usize] = Some(outcome);
+        self.decided.push(Decided { member, outcome });
         self.touched.position += 1;
     }
 

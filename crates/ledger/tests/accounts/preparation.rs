@@ -10,7 +10,7 @@ use rand::prelude::*;
 use crate::bank::{BALANCE, Bank, batch, funded, id, open, pay, payment, signer};
 
 #[test]
-fn a_wrong_guess_at_a_receiver_pays_the_right_account() {
+fn a_batch_that_a_fork_has_seen_pays_the_right_accounts() {
     let mut bank = Bank::new(2);
     let mut fork = bank.clone();
     let opening = |who| bank.transfer(0, who, open(&signer(who), 0));
@@ -52,5 +52,29 @@ fn running_hashes_are_right_for_a_very_busy_account_among_many_others() {
         let hash = entries.iter().fold(Hash::default(), |hash, entry| entry.hash_after(&hash));
         let posting = bank.state.account(&account).unwrap().posting;
         assert_eq!((posting.entries, posting.entries_hash), (entries.len() as u64, hash));
+    }
+}
+
+#[test]
+fn a_batch_that_has_waited_drops_just_what_the_blocks_since_have_paid() {
+    const MEMBERS: u32 = BALANCE as u32;
+    for blocks in 0..4 {
+        let mut bank = Bank::of_version_5(funded(2));
+        let (payments, mut fork) =
+            (Vec::from_iter((0..MEMBERS).map(|at| payment(at, 1, 1))), bank.clone());
+        let waiting = batch(&[bank.bulk(0, &payments)]);
+        let mut each_time = bank.state.pre_verify(std::slice::from_ref(&waiting));
+        let once = each_time.clone();
+        for block in 0..blocks {
+            bank.commit(&[bank.bulk(0, &payments[10 * block..][..10])]);
+            fork.idle(1);
+            each_time[0].reopen();
+            bank.state.pre_verify_next(&mut each_time, Duration::MAX);
+        }
+        for verified in [each_time, once, fork.state.pre_verify(&[waiting])] {
+            let mut bank = bank.clone();
+            assert_eq!(bank.commit_pre_verified(&verified).len(), MEMBERS as usize - 10 * blocks);
+            assert_eq!(bank.balance(1), BALANCE + u64::from(MEMBERS));
+        }
     }
 }

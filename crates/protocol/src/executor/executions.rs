@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use keyturn_chain::{Body, EpochCursor, Genesis, Height, Round};
 use keyturn_crypto::Hash;
-use keyturn_ledger::{Batch, Execution, State};
+use keyturn_ledger::{Batch, Concluded, Execution, State};
 use keyturn_storage::ReferenceLog;
 
 use super::Now;
@@ -63,7 +63,7 @@ pub(super) struct Executions {
     /// Whether the block that it builds waits for a batch on its last try.
     awaits_expiring: bool,
     /// Of the open height, newest first.
-    executions: VecDeque<Execution>,
+    executions: VecDeque<Concluded>,
     /// The body of a proposal that was just found valid, for the store to write during the votes.
     pub valid_body: Option<(Height, Arc<Body>)>,
 }
@@ -135,7 +135,7 @@ impl Executions {
                 out(Done::Drafted { height, round, batches: named.clone() });
                 let clock_ms = dating.clock_ms(now.wall_ms);
                 let execution = self.run(state, round, clock_ms, &batches);
-                let (header, contents) = (execution.header(open.1), execution.contents);
+                let (header, contents) = (execution.header(open.1), *execution.contents());
                 self.keep(execution);
                 out(Done::Built(Arc::new(Block { header, contents, batches: named })));
             }
@@ -152,9 +152,12 @@ impl Executions {
             }
             (Work::Execute { block, batches, .. }, Readiness::Verified) => {
                 let execution = self.take(open, &block, &batches);
+                let verdict = if execution.is_some() { Verdict::Valid } else { Verdict::Invalid };
+                out(executed(&block, verdict));
+                // The vote is on its way meanwhile.
+                let execution = execution.map(Concluded::finish);
                 self.valid_body = execution.as_ref().map(|it| (height, it.body.clone()));
-                let is_valid = execution.map(|it| self.keep(it)).is_some();
-                out(executed(&block, if is_valid { Verdict::Valid } else { Verdict::Invalid }));
+                execution.into_iter().for_each(|it| self.keep(it.into()));
             }
             (Work::Execute { block, .. }, Readiness::Wasteful) => {
                 out(executed(&block, Verdict::Declined));
@@ -185,7 +188,7 @@ impl Executions {
                 return Err(Unexecuted::AwaitsIndex);
             }
         }
-        self.take(open, block, batches).ok_or(Unexecuted::OtherHeader)
+        self.take(open, block, batches).map(Concluded::finish).ok_or(Unexecuted::OtherHeader)
     }
 
     /// The block's execution, if it gives exactly its header.
@@ -194,25 +197,27 @@ impl Executions {
         (state, cursor): Open<'_>,
         block: &Block,
         batches: &[Arc<Batch>],
-    ) -> Option<Execution> {
+    ) -> Option<Concluded> {
         let execution = self.run(state, block.header.round, block.contents.clock_ms, batches);
         (execution.header(cursor) == block.header).then_some(execution)
     }
 
-    fn run(&mut self, state: &State, round: Round, clock_ms: u64, all: &[Arc<Batch>]) -> Execution {
+    fn run(&mut self, state: &State, round: Round, clock_ms: u64, all: &[Arc<Batch>]) -> Concluded {
         let named = names(all);
         let kept = self.find(round, named).and_then(|at| self.executions.remove(at));
-        match kept.and_then(|kept| state.retime(kept, clock_ms)) {
+        match kept.and_then(|kept| kept.retime(state, clock_ms)) {
             Some(retimed) => retimed,
-            None => state.execute(round, clock_ms, named, &self.pre_verifier.verdicts(all)),
+            None => {
+                state.execute_for_header(round, clock_ms, named, &self.pre_verifier.verdicts(all))
+            }
         }
     }
 
     fn find(&self, round: Round, named: Hash) -> Option<usize> {
-        self.executions.iter().position(|it| (it.round(), it.contents.batches) == (round, named))
+        self.executions.iter().position(|it| (it.round(), it.contents().batches) == (round, named))
     }
 
-    fn keep(&mut self, execution: Execution) {
+    fn keep(&mut self, execution: Concluded) {
         self.executions.truncate(MAX_EXECUTIONS - 1);
         self.executions.push_front(execution);
     }
