@@ -119,3 +119,13 @@ The runs are of dd3b99fd, on four cores with IFMA, in the order of the rows. Eac
 - **The machines still wait for the slowest prepares.** The last tenth lost 53% to late batches and 44% to executing, on hosts that withheld 0.9 cores. In bulks 89% is executing.
 - **With all up, the draft comes later than it did:** 200 ms after due, where 0.4.1 has it at 133. In bulks it is 147 against 97. We do not yet know why. The executor's thread takes 16% of a core where it took 11%.
 - **In bulks a returning wave now hurts the rest.** Half of it is back three times as soon, but the p99 meanwhile is 2.3 times that with the wave down. A payment costs 37% more.
+
+## The same path, as a release builds it
+
+### The question for 150 machines
+
+1. With link-time optimisation, how do 12,000 signed singly and 200,000 in bulks compare with 0.4.1, and where does the processor's time go on real machines?
+2. What does each step gain by itself at 8,000 a second, where no run should fall over the cliff?
+3. What do 65,000 a second get through 40 gateways, which the rebuilt path has not met yet?
+
+All three depend on the slowest of the 100 or so voters that a quorum needs, so they take 150 machines of four cores.
