@@ -129,3 +129,7 @@ The runs are of dd3b99fd, on four cores with IFMA, in the order of the rows. Eac
 3. What do 65,000 a second get through 40 gateways, which the rebuilt path has not met yet?
 
 All three depend on the slowest of the 100 or so voters that a quorum needs, so they take 150 machines of four cores.
+
+### The question for 150 machines of one core
+
+The rebuilt path has more threads and connections, and has not run on one core. Does it cost the main job anything, and what do lattice accounts and blocks of 250 ms wait for there?
