@@ -130,6 +130,60 @@ The runs are of dd3b99fd, on four cores with IFMA, in the order of the rows. Eac
 
 All three depend on the slowest of the 100 or so voters that a quorum needs, so they take 150 machines of four cores.
 
+### What they showed
+
+The runs are of ffb91da8, each with one killed wave of 44 and the hybrid activation. Eight machines sent the load, where the runs above had four. All passed their audit and lost nothing. `perf` sampled six voters for 12 s of each new run in this table.
+
+| 80 to 85 s | Seed | Median, ms | p99 | Worst ten seconds | Sent again | A node's µs a payment | The wave votes again, s: half; 90%; the last |
+|---|---|---|---|---|---|---|---|
+| 12,000 singly | 1679799372 | 1,090 | 2,069 | 2,294 | 2.4% | 113 | 5.6; 6.9; 10.9 |
+| The same on 0.4.1 | The same | 1,094 | 2,035 | 2,601 | 16.2% | 116 | 6.9; 9.3; 12.7 |
+| 200,000 in bulks | 7881936 | 1,087 | 2,276 | 3,200 | 3.2% | 5.8 | 10.2; 14.6; 31.2 |
+| 65,000 through gateways | 1953242896 | 891 | 1,840 | 2,029 | 3.5% | 10.9 | 7.4; 15.0; 16.8 |
+
+| 8,000 singly for 50 s, with a wave down for 30 (seed 3026549841), in the order of the runs | Median, ms | p99 | Worst ten seconds | The p99 while the wave returns |
+|---|---|---|---|---|
+| The defaults | 791 | 1,440 | 1,572 | 1,540 |
+| Without vote connections | 825 | 1,823 | 2,212 | 1,868 |
+| With windows in place of the credit | 836 | 1,513 | 1,629 | 1,623 |
+| Without batch files and the early opening | 901 | 1,537 | 1,581 | 1,584 |
+| The defaults again | 839 | 1,408 | 1,513 | 1,430 |
+
+The tables above count from each machine's own due time, which hides that a late machine's is late too. This one counts from the leader's draft, by the machines' clocks. It is of the median block while the wave is down, when half; 95% of the machines had finished. A quorum needs about 95%.
+
+| ms from the draft (limit) | Singly | Bulks | Gateways |
+|---|---|---|---|
+| Has the certificate of the block before (0, if blocks are late) | −148; −113 | −162; −136 | −169; −136 |
+| Has the draft and its batches (40) | 51; 110 | 47; 68 | 43; 69 |
+| Has executed (40) | 79; 186 | 151; 320 | 91; 185 |
+| The prepare vote that completes the quorum is sent (40) | 246 | 325 | 182 |
+| Sends commit (80) | 320; 372 | 390; 417 | 243; 276 |
+| Has the certificate (120) | 453; 489 | 484; 512 | 333; 375 |
+| Blocks a second | 1.53 | 1.42 | 1.89 |
+| Computing in the node; outside it; idle | 33%; 13%; 44% | 25%; 9%; 58% | 17%; 13%; 56% |
+| Cores that the hosts withheld from the last tenth to prepare | 0.89 | 1.19 | 1.61 |
+
+### What we conclude
+
+- **At 12,000 a second the rebuilt path waits no less than 0.4.1.** It resends a seventh as much, and a return no longer makes its worst ten seconds. That 0.4.1 had a p99 of 2.0 s here, and 6 s in its first run, shows how much the hosts and the clients' machines decide.
+- **Each step gains little by itself.** Vote connections take a fifth off the p99. The credit and the disks' changes take 5 to 8%, in single runs whose two defaults differ by 2% in the p99 and 6% in the median. None lost, so the old designs were deleted.
+- **Nothing happens for 150 ms between a certificate and the next draft, even while blocks are late.** That is a quarter of the cycle, and no load explains it.
+- **Each round takes 60 to 80 ms after its deciding vote is signed,** where the wire needs 41.
+- **The deciding voter is one whose host withholds a core or more.** It takes two to three times the median's time to execute. So work between the draft and the vote costs the block two to three times what it costs a machine.
+
 ### The question for 150 machines of one core
 
 The rebuilt path has more threads and connections, and has not run on one core. Does it cost the main job anything, and what do lattice accounts and blocks of 250 ms wait for there?
+
+### What those showed
+
+These are of ffb91da8 too, at 3,000 payments a second for 66 s, with a wave down for 36. All passed their audit and lost nothing.
+
+| | Median, ms | p99 | Worst ten seconds | The p99 while the wave is down; returns | Idle then | The wave votes again, s: half; the last |
+|---|---|---|---|---|---|---|
+| The main job | 605 | 891 | 938 | 890; 952 | 64%; 50% | 4.4; 6.5 |
+| Lattice accounts | 815 | 2,140 | 2,969 | 1,288; 2,212 | 32%; 12% | 7.9; 12.5 |
+| The same on 0.4.1 | 766 | 2,188 | 2,602 | 1,084; 2,570 | 33%; 20% | 8.9; 13.6 |
+| A block every 250 ms | 545 | 1,225 | 1,630 | 878; 1,632 | 47%; 35% | 4.5; 9.8 |
+
+**On one core the return makes the tail, and there the machines are busy.** The live ones then spend 41% in the node and 32% outside it, mostly in the test network's tunnels, and their hosts withhold 14%. The rebuilt path gained nothing here.
