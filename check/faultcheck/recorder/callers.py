@@ -37,14 +37,13 @@ class Callers:
 
     async def work(self, rate: float) -> None:
         """Starts stories at this rate until `stop`, and returns once all have ended."""
-        always = [self._pay, self._race, self._contest, self._hang_up, self._burst, self._doomed]
-        always += [self._repeat, self._repeat, self._alter, self._look_up, self._backdate]
-        newer = [self._hold, self._hold, self._transfer, self._correct, self._transfer_again]
+        stories = [self._pay, self._race, self._contest, self._hang_up, self._burst, self._doomed]
+        stories += [self._repeat, self._repeat, self._alter, self._look_up, self._backdate]
+        stories += [self._hold, self._hold, self._transfer, self._correct, self._transfer_again]
         async with asyncio.TaskGroup() as group:
             group.create_task(self._read())
             group.create_task(self._follow())
             while not self._is_over:
-                stories = always + newer if self._tap.has_reached(5) else always
                 group.create_task(self._random.choice(stories if self._payments else [self._pay])())
                 await asyncio.sleep(self._random.expovariate(rate))
 
@@ -144,7 +143,7 @@ class Callers:
             first = self._random.randint(1, self._tap.height)
             first = self._random.choice([first, max(1, self._tap.height - 5)])
             span = {"from": first, "to": min(first + STATEMENT_BLOCKS, self._tap.height)}
-            kinds = ["statement", "camt.053"] if self._tap.has_reached(5) else ["statement"]
+            kinds = ["statement", "camt.053"]
             await self._call(self._random.choice(kinds), {"query": span})
             await self._call("account", {})
             await asyncio.sleep(READ_EVERY_S)
@@ -207,7 +206,7 @@ class Callers:
         }
         if self._bank.is_dated:
             payment["created"] = int(1000 * (now() - self._random.uniform(0, 3)))
-        if self._tap.has_reached(5) and self._random.random() < 0.3:
+        if self._random.random() < 0.3:
             payment["memo"] = f"invoice {self._random.randrange(10**6)}"
         self._payments.append(payment | fields)
         return payment | fields
@@ -215,8 +214,7 @@ class Callers:
     def _altered(self, payment: Fields) -> Fields:
         """It keeps the time, since with another it would be another payment."""
         changes: list[Fields] = [{"amount": str(int(payment["amount"]) + 1)}, {"to": "ab" * 32}]
-        if self._tap.has_reached(5):
-            changes += [{"memo": "altered"}] + [{"hold": 1}] * ("hold" not in payment)
+        changes += [{"memo": "altered"}] + [{"hold": 1}] * ("hold" not in payment)
         return payment | self._random.choice(changes)
 
     def _transaction(self) -> Fields:

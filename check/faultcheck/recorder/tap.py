@@ -65,10 +65,6 @@ class Tap:
         self.links = [0 for _ in urls]
         """How many links each node had at its latest answer."""
         self.suite = str(genesis.suite)
-        self.version = genesis.version
-        """The newest that any node has named for its next block."""
-        self.version_by = 1
-        """A height that has that version."""
         self.acknowledged = 0
         """The highest block in which a node has acknowledged a payment."""
         self.first_receipts: list[dict[str, Any]] = []
@@ -97,8 +93,6 @@ class Tap:
             receipts = [r for r in answer.get("results", [answer]) if "outcome" in r]
             self.acknowledged = max([self.acknowledged, *(r["height"] for r in receipts)])
             self.first_receipts += receipts[: FIRST_RECEIPTS - len(self.first_receipts)]
-        elif route == "schedule" and exchange.ok and answer["version"] > self.version:
-            self.version, self.version_by = answer["version"], answer["height"] + 1
         return exchange
 
     def write(self, exchange: Exchange) -> None:
@@ -107,10 +101,6 @@ class Tap:
     def report(self, node: int, what: str, args: dict[str, Any], began: float, result: Any) -> None:
         """Records what a command printed, or how a process ended."""
         self.write(Exchange(node, what, args, began, now(), 200, result))
-
-    def has_reached(self, version: int) -> bool:
-        """Whether a block of that version has committed. Clients act on no less."""
-        return self.version >= version and self.height >= self.version_by
 
     def says(self, node: int, reason: str) -> bool:
         return str(self.statuses[node].get("reason")).startswith(reason)

@@ -153,7 +153,7 @@ impl Genesis {
             block_ms: 500,
             window_blocks: 1200,
             max_block_bytes: 32 << 20,
-            version: ProtocolVersion::FIRST,
+            version: ProtocolVersion::usual(),
             suite: Suite::CLASSICAL,
             validators,
             accounts,

@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use keyturn_chain::{
-    Allocation, Amount, Ballot, Committee, Founder, Genesis, Header, Height, Occupant, Roster,
-    Round, Schedule, Statement, ValidatorId, Vote, Weight,
+    Allocation, Amount, Ballot, Founder, Genesis, Header, Height, Occupant, Roster, Round,
+    Schedule, Statement, ValidatorId, Vote, Weight,
 };
 use keyturn_consensus::{Core, Guarding, Input, Report, Start};
 use keyturn_crypto::{Hash, Keyring, Keys, Scheme, SecretKey};
@@ -81,7 +81,7 @@ impl Process {
                 Keys::new(keys.iter().map(|own| of_scheme(own).public().clone())).unwrap();
         }
         roster.suite = roster.members[ME as usize].keys.suite().unwrap();
-        let (new, none) = (Committee::new(roster), Hash::default());
+        let (new, none) = (old.with_roster(roster), Hash::default());
         let header = Header {
             height,
             parent: none,

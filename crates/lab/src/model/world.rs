@@ -63,11 +63,11 @@ pub enum Committees {
     Two,
     /// One, of which validator 0 is a quorum by itself.
     Lopsided,
-    /// One, of protocol version 5.
+    /// One, in which validator 0 has claimed its seat.
     Seated,
-    /// Two of version 5. The second has another key for validator 0.
+    /// The same with a second, which has another key for validator 0.
     Rekeyed,
-    /// The first is of version 4, and the second of version 5.
+    /// The second has a later protocol version. The seat of validator 0 is vacant at first.
     Raised,
 }
 
@@ -97,16 +97,12 @@ impl World {
         let funds = allocation([(key(9).public().clone().into(), Amount(1))]);
         let genesis = Genesis::new(NAME.to_owned(), 0, founders, funds.expect("it is one account"));
         let epoch_blocks = if has_handover { HANDOVER.next().0 } else { genesis.epoch_blocks };
-        let version = match committees {
-            Committees::Seated | Committees::Rekeyed => ProtocolVersion::V5,
-            _ => ProtocolVersion::V4,
-        };
         let change = |roster: &mut Roster| match committees {
-            Committees::Raised => roster.version = ProtocolVersion::V5,
+            Committees::Raised => roster.version = ProtocolVersion::newest(),
             Committees::Rekeyed => roster.members[0].keys = key(NEW_KEY).public().clone().into(),
             _ => {}
         };
-        let first = Schedule::new(&Genesis { epoch_blocks, version, ..genesis });
+        let first = Schedule::new(&Genesis { epoch_blocks, ..genesis });
         let first = first.expect("the genesis is sound");
         let later = if has_handover { after_handover(&first, change) } else { first.clone() };
         Self { committees, schedules: [first, later].map(Arc::new), keys, follows_lapses: false }

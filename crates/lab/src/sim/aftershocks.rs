@@ -4,7 +4,6 @@
 use std::time::Duration;
 
 use keyturn_chain::Height;
-use keyturn_crypto::ProtocolVersion;
 use serde::Serialize;
 
 use super::judge::{Verdict, is_quorum, is_under_a_third, require};
@@ -34,8 +33,7 @@ impl Simulation {
         let can_be_spared = self.decides(self.able() - one.into());
         let is_possible = match kind {
             LostLink => self.decides(self.able()) && self.keeps_time_without(Group::default()),
-            SlowSigner => can_be_spared,
-            LeftMachine => can_be_spared && self.judge.committee().version >= ProtocolVersion::V5,
+            SlowSigner | LeftMachine => can_be_spared,
         };
         if !is_possible || !self.rng.percent(60) {
             return Ok(());

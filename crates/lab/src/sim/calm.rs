@@ -28,6 +28,7 @@ impl Simulation {
             world.pending_calls == 0
         })?;
         self.heal();
+        self.let_claims_through();
         self.kill(self.machines_that(|machine| machine.binary < ProtocolVersion::newest()));
         for machine in &mut self.machines {
             (machine.binary, machine.operator.lags) = (ProtocolVersion::newest(), false);
@@ -39,10 +40,6 @@ impl Simulation {
         }
         self.settle("every node back", |world| world.all_are_back(world.judge.height().back(1)))?;
         self.check_takeover()?;
-        while self.follows_fast_clocks() {
-            let tip = self.judge.height();
-            self.settle("a later time", |world| world.judge.height() > tip)?;
-        }
         let steady_from = self.judge.height();
         self.settle("a few more blocks", |world| world.judge.height() > steady_from + 2)?;
         self.clients.percent = 0;
@@ -169,29 +166,6 @@ impl Simulation {
             if needs_liars || is_slow {
                 self.find_lost_keys(machine);
             }
-            if is_slow {
-                self.join_anew(machine);
-            }
-        }
-    }
-
-    /// Before protocol version 5, a change waits for good for an applicant that it needs and that has lost its record, so its
-    /// operator runs `join` again. Its keys have never signed, and stand in for the new ones here.
-    fn join_anew(&mut self, machine: usize) {
-        let (host, view) = (&self.machines[machine], self.governance());
-        let applies =
-            view.validator(host.validator).is_some_and(|it| it.weight.0 == 0 && !it.ready);
-        let mut others = (self.honest() & self.voters()).map(|it| self.machines[it].validator);
-        let others_are_ready = others.all(|id| view.validator(id).is_none_or(|it| it.ready));
-        let is_postponed = view.pending.is_some_and(|it| it.postponements >= 2);
-        let is_needed =
-            self.judge.state.governance().colleagues(host.validator).is_some() && others_are_ready;
-        let was_harmed = host.damaged_at.is_some() && host.disk.log.is_lost();
-        if applies && is_postponed && is_needed && was_harmed && host.is_honest() {
-            assert!(host.disk.log.held.votes().next().is_none(), "an applicant has not voted");
-            trace!(self, Story, "m{machine} joins anew");
-            self.kill(machine);
-            self.machines[machine].disk.log = super::MemoryLog::unused();
         }
     }
 
@@ -246,18 +220,11 @@ mod tests {
     use super::*;
     use crate::sim::{Seed, Setup};
 
-    const FOUR_HOURS_MS: i64 = 4 * 3_600_000;
-
-    fn in_version(version: ProtocolVersion) -> Simulation {
-        let mut network = Simulation::with(Seed(1), Setup { version, ..Setup::new(4) });
-        network.set_load(50);
-        network.run_until(Height(10));
-        network
-    }
-
     #[test]
     fn a_node_is_not_back_until_its_lost_index_is_built_which_takes_no_payment() {
-        let mut network = in_version(ProtocolVersion::V5);
+        let mut network = Simulation::with(Seed(1), Setup::new(4));
+        network.set_load(50);
+        network.run_until(Height(10));
         network.wait_for(|it| it.chain_of(3).log().size() > 100);
         network.set_load(0);
         let tip = network.height();
@@ -292,28 +259,5 @@ mod tests {
         assert!(!network.all_are_back(tip));
         network.wait_for(|it| it.all_are_back(tip));
         assert_eq!(network.unserved(), active.into());
-    }
-
-    /// The clocks of `group` have been four hours fast for 20 blocks.
-    fn with_fast_clocks(version: ProtocolVersion, group: impl Into<Group>) -> Simulation {
-        let mut network = in_version(version);
-        network.set_wall_clocks(group, FOUR_HOURS_MS);
-        network.run_until(network.height() + 20);
-        network
-    }
-
-    #[test]
-    fn the_calm_demands_payments_only_once_the_time_has_climbed_to_fast_clocks() {
-        let mut network = with_fast_clocks(ProtocolVersion::FIRST, 0..4);
-        assert!(network.follows_fast_clocks());
-        network.calm().unwrap();
-        assert!(!network.status(0).time_is_behind);
-    }
-
-    #[test]
-    fn the_calm_waits_neither_for_a_few_fast_clocks_nor_in_version_5() {
-        for (version, fast) in [(ProtocolVersion::FIRST, 0..1), (ProtocolVersion::V5, 0..4)] {
-            with_fast_clocks(version, fast).run_while(20 * STEP, |it| !it.follows_fast_clocks());
-        }
     }
 }

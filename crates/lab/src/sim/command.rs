@@ -198,7 +198,7 @@ impl Run {
             has_real_schemes: world.setup.schemes == Schemes::Real,
             ends_hash_based: world.judge.committee().suite == keyturn_crypto::Suite::HASH_BASED,
             has_forger: world.is_forger_at_work(),
-            ends_in_newest_version: world.judge.committee().version >= ProtocolVersion::usual(),
+            ends_in_newest_version: world.judge.committee().version == ProtocolVersion::newest(),
             fingerprint: world.fingerprint ^ tip.map_or(0, u64::from_le_bytes),
         }
     }

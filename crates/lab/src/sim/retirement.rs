@@ -1,7 +1,7 @@
 //! The way out of lattices: two more eras, a retirement and a freeze, and then a forger of ML-DSA.
 
 use keyturn_chain::control::AccountStatus::{Closed, Frozen};
-use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
+use keyturn_crypto::{Scheme, Suite};
 
 use super::operators::Goal;
 use super::rng::SimRng;
@@ -13,10 +13,7 @@ impl Simulation {
     pub(super) fn draw_way_out(&mut self, seed: Seed) {
         let (mut rng, goals) = (SimRng::new(Seed(!seed.0)).fork(), &self.agenda.goals);
         let last_suite = goals.iter().rfind(|goal| matches!(goal, Goal::Suite(_)));
-        let has_version = self.genesis.version >= ProtocolVersion::V5
-            || goals.iter().any(|goal| goal.reaches(ProtocolVersion::V5));
-        if has_version
-            && last_suite == Some(&Goal::Suite(Suite::LATTICE))
+        if last_suite == Some(&Goal::Suite(Suite::LATTICE))
             && self.setup.schemes != Schemes::Real
             && rng.percent(20)
         {
@@ -51,9 +48,7 @@ impl Simulation {
 
     /// On a network that leaves lattices, owners often take a suite that bears on that in place of `usual`.
     pub(super) fn account_suite(&mut self, usual: Suite) -> Suite {
-        let has_choice =
-            self.agenda.leaves_lattices && self.judge.committee().version >= ProtocolVersion::V5;
-        match has_choice && self.clients.rng.percent(70) {
+        match self.agenda.leaves_lattices && self.clients.rng.percent(70) {
             true => self.clients.rng.one_of([
                 Suite::LATTICE,
                 Suite::LATTICE_AND_HASH,

@@ -16,7 +16,6 @@ use super::operators::Goal;
 use super::rng::SimRng;
 use super::schemes::ML_DSA_87;
 use super::storm::Fault;
-use super::versions::draw_genesis_versions;
 use super::world::trace;
 use super::{Effect, Group, Rule, Schemes, Seed, Setup, Simulation, Tactic, Trace};
 
@@ -35,7 +34,8 @@ impl Simulation {
             operators: rng.one_of([validators, validators, validators.div_ceil(2)]),
             epoch_blocks: rng.one_of([10, 10, 10, 11, 14]),
             window_blocks: rng.one_of([20, 40]),
-            version: rng.one_of(draw_genesis_versions(seed)),
+            version: ProtocolVersion::usual(),
+            loses_claims: rng.one_of([false, seed.0 % 5 == 1]),
             skip_blocks: rng.one_of([15, 30, 200_000]),
             schemes: if seed.0 % REAL_SCHEMES_EVERY == REAL_SCHEMES_EVERY - 1 {
                 Schemes::Real
@@ -66,7 +66,8 @@ impl Simulation {
         world.draw_machines();
         world.draw_dates();
         world.draw_goals();
-        world.draw_version_4();
+        world.draw_clients();
+        world.draw_raise(seed);
         world.draw_set_back();
         world.draw_way_out(seed);
         world
@@ -138,35 +139,25 @@ impl Simulation {
         Some(scheme)
     }
 
-    /// Both migrations, and in most runs a later version with some of what it allows.
+    /// Both migrations, and some of what else a proposal can change.
     fn draw_goals(&mut self) {
         let broken = self.draw_forger();
         let window = self.rng.one_of([0, 1, 2, Committee::LATE_KEY_EPOCHS]);
         let mut goals = vec![Goal::SuiteWithWindow(Suite::HYBRID, window)];
         // A break of ML-DSA alone is survived only in the hybrid era.
         goals.extend((broken != Some(Scheme::ML_DSA_65)).then_some(Goal::Suite(Suite::LATTICE)));
-        let (newest, mut from) = (ProtocolVersion::usual(), 0);
-        let has_parameters = self.genesis.version >= ProtocolVersion::V3;
-        if !has_parameters && newest > ProtocolVersion::FIRST && self.rng.percent(60) {
-            from = self.rng.index(goals.len() + 1) + 1;
-            goals.insert(from - 1, Goal::Version(newest));
-            for machine in self.rng.some_of(self.everyone(), 15) {
-                self.machines[machine].binary = ProtocolVersion::FIRST;
-            }
+        if broken != Some(Scheme::ML_DSA_65) && self.rng.percent(10) {
+            let both = Suite::new([Scheme::ML_DSA_65, ML_DSA_87]).expect("they are in order");
+            goals.extend([Goal::Suite(both), Goal::Suite(Suite::single(ML_DSA_87))]);
         }
-        if has_parameters || from > 0 {
-            if broken != Some(Scheme::ML_DSA_65) && self.rng.percent(10) {
-                let both = Suite::new([Scheme::ML_DSA_65, ML_DSA_87]).expect("they are in order");
-                goals.extend([Goal::Suite(both), Goal::Suite(Suite::single(ML_DSA_87))]);
-            }
-            let [closed, frozen, open] = [Closed, Frozen, Open].map(Goal::ClassicalAccounts);
-            // To unfreeze accounts gives up P6 for their money.
-            let last = if broken.is_some() { Goal::Parameters } else { open };
-            for goal in [closed, Goal::Parameters, frozen, Goal::Grants, last] {
-                if self.rng.percent(25) {
-                    from += self.rng.index(goals.len() + 1 - from) + 1;
-                    goals.insert(from - 1, goal);
-                }
+        let [closed, frozen, open] = [Closed, Frozen, Open].map(Goal::ClassicalAccounts);
+        // To unfreeze accounts gives up P6 for their money.
+        let last = if broken.is_some() { Goal::Parameters } else { open };
+        let mut from = 0;
+        for goal in [closed, Goal::Parameters, frozen, Goal::Grants, last] {
+            if self.rng.percent(25) {
+                from += self.rng.index(goals.len() + 1 - from) + 1;
+                goals.insert(from - 1, goal);
             }
         }
         if self.rng.percent(30) {

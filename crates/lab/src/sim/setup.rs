@@ -24,6 +24,9 @@ pub struct Setup {
     pub epoch_blocks: u64,
     pub window_blocks: u64,
     pub version: ProtocolVersion,
+    /// Whether no claim to a seat reaches a block, so that the founders' seats stay vacant. In a seeded run
+    /// that ends with the storm.
+    pub loses_claims: bool,
     /// A node that is this far behind skips to the tip, and checks the past afterwards.
     pub skip_blocks: u64,
     pub schemes: Schemes,
@@ -74,6 +77,7 @@ impl Setup {
             epoch_blocks: 10,
             window_blocks: 30,
             version: ProtocolVersion::usual(),
+            loses_claims: false,
             skip_blocks: executor::Settings::default().skip_blocks,
             schemes: Schemes::StandIn,
             latency: Duration::from_millis(40),

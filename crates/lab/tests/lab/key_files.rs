@@ -9,7 +9,7 @@ use keyturn_chain::{
     AccountId, Action, Amount, Ballot, Certificate, Founder, Genesis, Order, Reference, Round,
     Schedule, Statement, ValidatorId, Vote, Weight,
 };
-use keyturn_crypto::{Hash, Keys, ProtocolVersion, PublicKey, Scheme, SecretKey, Signer};
+use keyturn_crypto::{Hash, Keys, PublicKey, Scheme, SecretKey, Signer};
 use keyturn_ledger::{Batch, Bundle, KeySizes, Restore, State, allocation, is_disk_fault};
 use keyturn_protocol::executor::{Executor, Input, Job, Now, Output, Settings, Stop};
 use keyturn_protocol::{Done, Task};
@@ -39,7 +39,6 @@ fn first_state() -> (Genesis, State) {
     let all = || (0..FIRST_ACCOUNTS).map(keys).chain([founder().keys()]).map(|it| (it, Amount(9)));
     let founders = vec![Founder::sign("keys", "one".to_owned(), Weight(1), &founder())];
     let genesis = Genesis::new("keys".to_owned(), 0, founders, allocation(all()).unwrap());
-    let genesis = Genesis { version: ProtocolVersion::V3, ..genesis };
     let state = State::genesis(&genesis, all()).unwrap();
     (genesis, state)
 }

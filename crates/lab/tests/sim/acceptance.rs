@@ -1,4 +1,4 @@
-//! From protocol version 5, a committee that could not sign does not take over.
+//! A committee that could not sign does not take over.
 
 use keyturn_chain::control::view::Stage;
 use keyturn_chain::{Height, ValidatorId};
@@ -13,14 +13,14 @@ const EPOCH: u64 = 60;
 const ACTIVATION: Height = Height(2 * EPOCH);
 const CUT_OFF: Height = Height(ACTIVATION.0 - EPOCH / 2);
 
-fn of_version_5(seed: u64, weights: Vec<u64>) -> Simulation {
+fn with_weights(seed: u64, weights: Vec<u64>) -> Simulation {
     let setup = Setup { epoch_blocks: EPOCH, ..Setup::new(weights.len()) };
     running_with(seed, Setup { weights, ..setup })
 }
 
 /// Ten validators have all reported ready for the hybrid suite, which is now in this `stage`.
 fn before_a_switch(seed: u64, stage: Stage, min_ready: f64) -> Simulation {
-    let mut network = of_version_5(seed, vec![1; 10]);
+    let mut network = with_weights(seed, vec![1; 10]);
     network.register_keys(0..10, Scheme::ML_DSA_65);
     network.schedule(Suite::HYBRID, ACTIVATION);
     network.set_min_ready(min_ready);
@@ -87,7 +87,7 @@ fn keys_that_are_lost_in_the_last_moment_only_need_to_be_put_back() {
 
 #[test]
 fn newcomers_that_need_each_other_wait_until_the_link_between_them_works() {
-    let mut network = of_version_5(5, vec![10; 7]);
+    let mut network = with_weights(5, vec![10; 7]);
     network.set_min_ready(0.67);
     let newcomers = network.add_validators(&[10, 10], ACTIVATION);
     let firewall = network.impose(Rule::new(7, 8, Effect::Sever).both_ways());
@@ -106,7 +106,7 @@ fn newcomers_that_need_each_other_wait_until_the_link_between_them_works() {
 
 #[test]
 fn a_needed_newcomer_whose_links_are_blocked_after_the_cut_off_joins_once_they_work() {
-    let mut network = of_version_5(6, vec![10; 4]);
+    let mut network = with_weights(6, vec![10; 4]);
     let newcomer: Group = network.add_validators(&[10], ACTIVATION);
     network.set_min_ready(0.67);
     network.start(newcomer);
@@ -124,7 +124,7 @@ fn a_needed_newcomer_whose_links_are_blocked_after_the_cut_off_joins_once_they_w
 
 #[test]
 fn a_partition_that_heals_among_the_last_blocks_postpones_nothing() {
-    let mut network = of_version_5(7, vec![10; 7]);
+    let mut network = with_weights(7, vec![10; 7]);
     network.set_min_ready(0.67);
     let newcomers = network.add_validators(&[10, 10], ACTIVATION);
     network.start(newcomers);
@@ -143,7 +143,7 @@ fn a_partition_that_heals_among_the_last_blocks_postpones_nothing() {
 #[test]
 fn a_switch_waits_for_a_node_that_cannot_judge_payments() {
     for stage in [Stage::Approved, Stage::Locked] {
-        let mut network = of_version_5(1, vec![1; 4]);
+        let mut network = with_weights(1, vec![1; 4]);
         network.set_load(50);
         network.register_keys(0..4, Scheme::ML_DSA_65);
         let window = network.genesis().window_blocks;
@@ -165,7 +165,7 @@ fn a_switch_waits_for_a_node_that_cannot_judge_payments() {
 
 #[test]
 fn a_needed_member_counts_by_its_votes_though_a_second_process_says_that_it_does_not_vote() {
-    let mut network = of_version_5(1, vec![1, 1, 1, 2]);
+    let mut network = with_weights(1, vec![1, 1, 1, 2]);
     network.register_keys(0..4, Scheme::ML_DSA_65);
     network.schedule(Suite::HYBRID, ACTIVATION);
     while network.height() < ACTIVATION {

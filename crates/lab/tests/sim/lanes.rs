@@ -90,7 +90,7 @@ fn late_among_lying_lanes(setup: Setup, seeds: std::ops::Range<u64>) -> usize {
 
 #[test]
 fn lying_lanes_seldom_keep_an_honest_payment_out_of_the_next_block() {
-    let late = late_among_lying_lanes(crate::version_1::setup(7), 0..60);
+    let late = late_among_lying_lanes(Setup::new(7), 0..60);
     // The network's outliers alone make nearly one in a hundred late. Leaders that distrust no lane
     // make it 52.
     assert!(late <= 36, "{late} of 1,800 payments missed their block");

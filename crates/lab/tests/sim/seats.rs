@@ -1,22 +1,21 @@
-//! From protocol version 5 on, the chain names the process that signs for each validator.
+//! The chain names the process that signs for each validator.
 
 use std::time::Duration;
 
 use keyturn_chain::Height;
-use keyturn_chain::control::Change;
-use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
+use keyturn_crypto::{Scheme, Suite};
 use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Setup, Simulation};
 use keyturn_protocol::{Consensus, Message, Standing};
 
 use crate::{ALL, running_with, seconds};
 
-fn of_version(seed: u64, version: ProtocolVersion) -> Simulation {
-    running_with(seed, Setup { version, outliers: false, epoch_blocks: 20, ..Setup::new(4) })
+fn founded(seed: u64, loses_claims: bool) -> Simulation {
+    running_with(seed, Setup { loses_claims, outliers: false, epoch_blocks: 20, ..Setup::new(4) })
 }
 
 /// Four validators, each of which holds its seat.
 fn seated(seed: u64) -> Simulation {
-    let mut network = of_version(seed, ProtocolVersion::usual());
+    let mut network = founded(seed, false);
     wait_for_seats(&mut network);
     network
 }
@@ -330,14 +329,15 @@ fn a_standby_takes_over_with_no_claim() {
 }
 
 #[test]
-fn a_raise_to_version_5_seats_every_validator_and_none_stops_voting() {
-    let mut network = of_version(6, ProtocolVersion::V4);
-    network.propose(Change::Version(ProtocolVersion::V5), None);
+fn claims_fill_every_vacant_seat_and_no_validator_stops_voting() {
+    let mut network = founded(6, true);
+    network.let_claims_through();
+    let from = network.height();
     network.wait_for(|network| {
         assert!((0..4).all(|node| is(network, node, Standing::Voting)));
         (0..4).all(|node| network.holds_seat(node))
     });
-    assert!(network.height() <= network.committee_at(network.height()).first_height + 3);
+    assert!(network.height() <= from + keyturn_mempool::REOFFER_BLOCKS + 3);
 }
 
 const ACTIVATION: Height = Height(40);
@@ -448,14 +448,12 @@ fn a_left_machine_does_not_take_a_vacant_seat_after_its_peers_have_restarted() {
 }
 
 fn start_a_left_machine_at_a_vacant_seat(halt: fn(&mut Simulation)) {
-    let mut network = of_version(1, ProtocolVersion::V4);
+    let mut network = founded(1, true);
     let moved = move_away(&mut network, 3);
     network.run_until(network.height() + 2);
     network.kill(moved);
-    network.set_min_ready(0.7);
-    network.propose(Change::Version(ProtocolVersion::V5), Some(ACTIVATION));
+    network.let_claims_through();
     network.run_until(ACTIVATION + 30);
-    assert_eq!(network.committee_at(ACTIVATION).version, ProtocolVersion::V5);
     halt(&mut network);
     // It runs as before. The judge takes a disk that was never harmed to have all votes.
     network.corrupt(3, []);
@@ -467,11 +465,11 @@ fn start_a_left_machine_at_a_vacant_seat(halt: fn(&mut Simulation)) {
 
 #[test]
 fn left_machines_beside_a_restarted_laggard_commit_nothing_at_vacant_seats() {
-    let mut network = of_version(1, ProtocolVersion::V4);
+    let mut network = founded(1, true);
     let moved = [2, 3].map(|node| move_away(&mut network, node));
-    network.propose(Change::Version(ProtocolVersion::V5), Some(ACTIVATION));
     network.wait_for(|network| network.status(1).open_height == ACTIVATION);
     network.kill(1);
+    network.let_claims_through();
     network.run_until(ACTIVATION + 10);
     network.kill([0, moved[0], moved[1]]);
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keyturn_crypto::{ProtocolVersion, Suite};
+use keyturn_crypto::Suite;
 use keyturn_lab::sim::timed::{Fault, Name, Prediction, Scenario, Trouble};
 
 use crate::predictions::scenario;
@@ -12,10 +12,6 @@ use crate::seconds;
 const END_S: f64 = 33.0;
 /// For the figures that differ much from run to run.
 const SEEDS: [u64; 6] = [1, 2, 3, 4, 5, 6];
-
-fn mean(each: &[f64]) -> f64 {
-    each.iter().sum::<f64>() / each.len() as f64
-}
 
 /// Four equal validators, each with its troubles. Clients know only the first `entries` of them.
 fn burst(seed: u64, rate: u32, entries: usize, troubles: &[(usize, Trouble)]) -> Scenario {
@@ -56,10 +52,10 @@ fn a_validator_whose_uplink_alone_is_thin_keeps_settling_after_a_burst() {
 
 /// The longest gap between blocks, if a burst of `burst_s` settles without a validator that gets only
 /// 5 Mbit/s, and another is then lost.
-fn gap_after_a_burst(version: ProtocolVersion, seed: u64, burst_s: u64) -> f64 {
+fn gap_after_a_burst(seed: u64, burst_s: u64) -> f64 {
     let mut run = burst(seed, 400, 4, &[(2, Trouble::ThinWaysIn { kbit_s: 1700 })]);
     (run.length, run.entry_weights[2]) = (seconds(burst_s), 0.0);
-    (run.max_drain, run.version) = (seconds(120), version);
+    run.max_drain = seconds(120);
     let span = run.length - seconds(1)..seconds(3600);
     run.faults.push(Fault { trouble: Trouble::Split, validators: vec![3], span });
     let prediction = run.predict(1);
@@ -68,47 +64,10 @@ fn gap_after_a_burst(version: ProtocolVersion, seed: u64, burst_s: u64) -> f64 {
 }
 
 #[test]
-#[should_panic(expected = "no block for")]
-fn known_limit_a_thin_validator_that_a_burst_left_behind_returns_in_time_when_another_is_lost() {
-    for seed in SEEDS {
-        let gap = gap_after_a_burst(ProtocolVersion::V4, seed, 8);
-        assert!(gap < 30.0, "no block for {gap} s");
-    }
-}
-
-#[test]
-fn from_version_5_a_thin_validator_that_a_burst_left_behind_returns_in_time() {
+fn a_thin_validator_that_a_burst_left_behind_returns_in_time() {
     for burst_s in [7, 8, 15, 20] {
-        let gaps = SEEDS.map(|seed| gap_after_a_burst(ProtocolVersion::usual(), seed, burst_s));
+        let gaps = SEEDS.map(|seed| gap_after_a_burst(seed, burst_s));
         assert!(gaps.iter().all(|gap| *gap < 30.0), "no block for {gaps:?} s");
-    }
-}
-
-/// The same gap if the link carried only what the validator needs, and never idled. Three connections
-/// bring the transfers until the other validator is lost, and two bring the rest with the open block.
-fn least_gap_after_a_burst(burst_s: u64) -> f64 {
-    let (load, connection, before_s) = (400.0 * 3410.0, 1700e3 / 8.0, burst_s as f64 - 1.0);
-    (load * (before_s + 0.5) - 3.0 * connection * before_s) / (2.0 * connection)
-}
-
-#[test]
-fn the_mean_wait_for_a_thin_validator_after_a_burst_is_near_what_its_link_needs() {
-    for (burst_s, excess_s) in [(8, 28.0), (20, 34.0)] {
-        let gaps = SEEDS.map(|seed| gap_after_a_burst(ProtocolVersion::V4, seed, burst_s));
-        let least = least_gap_after_a_burst(burst_s);
-        assert!(
-            (least..least + excess_s).contains(&mean(&gaps)),
-            "no block for {gaps:?} s, where the link needs {least} s"
-        );
-    }
-}
-
-#[test]
-fn the_wait_for_a_thin_validator_after_a_long_burst_is_under_twice_what_its_link_needs() {
-    for burst_s in [15, 20] {
-        let gap = gap_after_a_burst(ProtocolVersion::V4, 1, burst_s);
-        let least = least_gap_after_a_burst(burst_s);
-        assert!(gap < 2.0 * least, "no block for {gap} s, where the link needs {least} s");
     }
 }
 

@@ -212,10 +212,10 @@ fn consensus_can_commit_a_block_whose_header_came_without_its_body() {
 
 #[test]
 fn a_build_that_lacks_a_protocol_version_stops_where_that_activates() {
-    let mut network = Network::of(ProtocolVersion::FIRST, 0);
-    let old_build = || Settings { newest_version: ProtocolVersion::FIRST, ..settings() };
+    let mut network = Network::new();
+    let old_build = || Settings { newest_version: ProtocolVersion::V6, ..settings() };
     let (mut voter, mut syncer) = (twin(&network, old_build()), twin(&network, old_build()));
-    network.approve(Change::Version(ProtocolVersion(2)), 20);
+    network.approve(Change::Version(ProtocolVersion::V7), 20);
     network.grow_to(18);
     voter.link(&network.node.disk);
     voter.catch_up_with(&network.node.disk);

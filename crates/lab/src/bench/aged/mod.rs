@@ -134,8 +134,7 @@ impl Args {
             accounts: homes::allocation(&funded),
             head_time_ms: SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64,
             block_ms: self.block_ms,
-            // Its clients pay in bulks.
-            version: ProtocolVersion::V3,
+            version: ProtocolVersion::usual(),
         };
         let plan = Plan::new(shape, Some(continuation))?;
         funded.write(dir)?;

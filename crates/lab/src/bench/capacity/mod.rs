@@ -161,7 +161,7 @@ impl Args {
             workers: Some(self.cores),
             epoch_blocks: Some(10),
             max_block_bytes: self.max_block_bytes,
-            protocol_version: self.protocol_version.map(ProtocolVersion).or(self.traffic.version()),
+            protocol_version: self.protocol_version.map(ProtocolVersion),
             ..Init::default()
         };
         let localnet = self.builds.init(scratch, &init)?;

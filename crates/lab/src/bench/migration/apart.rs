@@ -62,9 +62,9 @@ pub enum Command {
         /// The seconds from now of up to five activations, as for `bench migration`
         #[arg(long, num_args = 1..=MIGRATIONS.len(), value_name = "SECONDS", value_parser = seconds)]
         migrate_at: Option<Vec<Duration>>,
-        /// Activate protocol version 3 about this many seconds from now, or once all are ready
+        /// Activate the newest protocol version about this many seconds from now, or once all are ready
         #[arg(long, value_name = "SECONDS", value_parser = seconds)]
-        version_3_at: Option<Duration>,
+        raise_at: Option<Duration>,
         /// Validators that take no step
         #[arg(long, value_name = "INDEX", value_delimiter = ',')]
         absent: Vec<usize>,
@@ -117,13 +117,9 @@ impl Command {
                 let (accounts, seconds) = (load.accounts.count, start.elapsed().as_secs_f64());
                 table(&serde_json::json!({"accounts": accounts, "seconds": seconds}))
             }
-            Self::Operate { dir, seconds, migrate_at, version_3_at, absent, laggards } => {
-                let intent = Intent {
-                    times: migrate_at.unwrap_or_default(),
-                    version_3: version_3_at,
-                    absent,
-                    laggards,
-                };
+            Self::Operate { dir, seconds, migrate_at, raise_at, absent, laggards } => {
+                let intent =
+                    Intent { times: migrate_at.unwrap_or_default(), raise_at, absent, laggards };
                 table(&block_on(operate(&Localnet::open(&dir)?, intent, seconds))?)
             }
             Self::Pack { summary, history, out } => {
@@ -148,7 +144,7 @@ async fn operate(localnet: &Localnet, intent: Intent, length: Duration) -> Resul
         require_lattice_keys(localnet, &intent.absent)?;
     }
     let migrate = async {
-        if intent.times.is_empty() && intent.version_3.is_none() {
+        if intent.times.is_empty() && intent.raise_at.is_none() {
             return Ok(None);
         }
         let timetable = Timetable::new(localnet, intent, Instant::now()).await?;

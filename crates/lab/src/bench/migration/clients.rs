@@ -8,7 +8,7 @@ use keyturn::failure::Result;
 use keyturn::load::{Endpoint, Load, Monitor, Outcome, Plan};
 use keyturn::localnet::Localnet;
 use keyturn_chain::{AccountKind, Order};
-use keyturn_crypto::{ProtocolVersion, Rule, Suite};
+use keyturn_crypto::Suite;
 use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
@@ -42,11 +42,6 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    /// The protocol version that a network must start with, unless its default will do.
-    pub fn version(self) -> Option<ProtocolVersion> {
-        self.dated.then(|| Rule::LastingReferences.since())
-    }
-
     /// With `gateways`, only their own accounts are of this kind.
     pub fn load(self, localnet: &Localnet, plan: Plan, gateways: &[Endpoint]) -> Result<Load> {
         let load = Load { bulk: self.bulk.into(), ..Load::new(&localnet.network_file(), plan)? };

@@ -29,7 +29,6 @@ use keyturn::localnet::{Builds, Init, Localnet, Owned};
 use keyturn::output::{Report, progress};
 use keyturn::timeout::{Timeout, seconds};
 use keyturn_audit::Depth;
-use keyturn_crypto::ProtocolVersion;
 use keyturn_node::home::Retention;
 use serde::Serialize;
 use tokio::task::spawn_blocking;
@@ -84,12 +83,12 @@ pub struct Args {
     #[arg(long, value_name = "M", default_value_t = 30, requires = "scenario")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     line_mbit: u32,
-    /// Each wave comes back on this build, and then protocol version 3 activates
+    /// Each wave comes back on this build, and then the newest protocol version activates
     #[arg(long, requires = "keyturn", conflicts_with_all = ["laggards", "no_waves", "scenario"])]
     upgrade: bool,
-    /// Activate protocol version 3 near this second [default with --upgrade: two thirds of the run]
+    /// Activate the newest protocol version near this second [default with --upgrade: two thirds of the run]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
-    version_3_at: Option<Duration>,
+    raise_at: Option<Duration>,
     /// The seconds of up to five activations: hybrid, lattice, lattice with SLH-DSA, the retirement
     /// of ML-DSA, and SLH-DSA alone [default: a third and two thirds of the run, or with --scenario
     /// or --upgrade only hybrid, at once]
@@ -198,11 +197,6 @@ impl Args {
             window_blocks: kept,
             body_blocks: kept,
             accounts: Some(self.accounts),
-            protocol_version: self
-                .version_3_at
-                .is_some()
-                .then_some(ProtocolVersion(1))
-                .or(self.traffic.version()),
             hosts: testbed.hosts(scratch)?,
             ..Init::default()
         };
@@ -243,7 +237,7 @@ impl Args {
         };
         let intent = Intent {
             times: self.migrate_at.clone().unwrap_or(usual_times),
-            version_3: self.version_3_at.or(self.upgrade.then_some(length * 2 / 3)),
+            raise_at: self.raise_at.or(self.upgrade.then_some(length * 2 / 3)),
             absent: Vec::new(),
             laggards: if self.laggards { topology.laggards() } else { Vec::new() },
         };

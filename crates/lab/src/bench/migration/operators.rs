@@ -23,8 +23,8 @@ const NOTICE_EPOCHS: u64 = 4;
 pub struct Intent {
     /// When each of the first [`MIGRATIONS`] is to activate, from the start of the run.
     pub times: Vec<Duration>,
-    /// When protocol version 3 is to activate, if all validators are ready for it by then.
-    pub version_3: Option<Duration>,
+    /// When the newest protocol version is to activate, if all validators are ready for it by then.
+    pub raise_at: Option<Duration>,
     /// Validators that take no step.
     pub absent: Vec<usize>,
     /// Validators that take none until hybrid has activated.
@@ -35,7 +35,7 @@ pub struct Intent {
 pub enum Activation {
     Suite(Suite),
     Retirement(Scheme),
-    Version3,
+    Raise,
 }
 
 /// The way from classical signatures to lattices, and on to hashes.
@@ -52,7 +52,7 @@ impl fmt::Display for Activation {
         match self {
             Self::Suite(suite) => suite.fmt(f),
             Self::Retirement(scheme) => write!(f, "the retirement of {scheme}"),
-            Self::Version3 => f.write_str("protocol version 3"),
+            Self::Raise => write!(f, "protocol version {}", ProtocolVersion::newest()),
         }
     }
 }
@@ -87,9 +87,9 @@ impl Timetable {
             epochs.start(epoch)
         };
         let mut timed: Vec<_> = MIGRATIONS.into_iter().zip(intent.times.iter().copied()).collect();
-        if let Some(time) = intent.version_3 {
+        if let Some(time) = intent.raise_at {
             let place = timed.iter().take_while(|(_, other)| *other <= time).count();
-            timed.insert(place, (Activation::Version3, time));
+            timed.insert(place, (Activation::Raise, time));
         }
         let activations = timed.into_iter().map(|(what, time)| (what, height_at(time))).collect();
         Ok(Self { intent, start, seen: (Instant::now(), first), block, activations })
@@ -135,11 +135,11 @@ impl Timetable {
                     operator::enact(&operator_clients, Change::Retire([scheme].into()), terms)
                         .await?
                 }
-                Activation::Version3 => {
+                Activation::Raise => {
                     // A validator on an older build would stop, so this waits until all are ready.
                     let all = absent.is_empty() && late.is_empty();
                     let min_ready = if all { Some("1".parse()?) } else { terms.min_ready };
-                    let change = Change::Version(ProtocolVersion::V3);
+                    let change = Change::Version(ProtocolVersion::newest());
                     operator::enact(&operator_clients, change, Terms { min_ready, ..terms }).await?
                 }
             };

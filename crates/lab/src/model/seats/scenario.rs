@@ -73,12 +73,12 @@ impl SeatScenario {
                 &[Restart, Wipe, Copy, KeyReturns],
                 1 + more,
             ),
-            of("the raise from version 4", Raised, (3, 1), &[Restart, Wipe, Copy], 1 + more),
+            of("a vacant seat at a raise", Raised, (3, 1), &[Restart, Wipe, Copy], 1 + more),
             Self { is_censored: true, ..censored },
         ]
     }
 
-    /// A move and a left machine before version 5. The search finds the fork that seats rule out.
+    /// A move and a left machine at a vacant seat. The search finds the fork that seats rule out.
     pub fn without_seats() -> Self {
         let (kinds, committees) = (&[Fault::Restart, Fault::Copy], Committees::One);
         Self {

@@ -20,7 +20,7 @@ impl Simulation {
     /// Has operators raise the version to 7, once the house has its assets.
     pub fn raise_for_banks(&mut self) {
         let goals = &mut self.agenda.goals;
-        let last = goals.iter().rposition(|it| matches!(it, Goal::Version(_) | Goal::Asset { .. }));
+        let last = goals.iter().rposition(|it| matches!(it, Goal::Asset { .. }));
         goals.insert(last.map_or(0, |at| at + 1), Goal::Version(ProtocolVersion::V7));
     }
 

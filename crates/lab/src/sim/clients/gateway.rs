@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use keyturn_chain::{
     AccountKind, Action, Amount, Details, Life, Memo, Order, Payment, Reference, Transfer,
 };
-use keyturn_crypto::{Rule, Suite};
+use keyturn_crypto::Suite;
 
 use super::owners::{Person, sole};
 use crate::sim::Simulation;
@@ -36,8 +36,7 @@ impl Simulation {
     }
 
     pub(super) fn tend_gateway(&mut self) {
-        let may_pay =
-            self.clients.percent > 0 && self.judge.committee().version.has(Rule::LastingReferences);
+        let may_pay = self.clients.percent > 0;
         let Some(mut gateway) = self.clients.gateway.take_if(|_| may_pay) else { return };
         if self.clients.rng.percent(4) {
             let old = self.clients.rng.choose(&gateway.signed).cloned();

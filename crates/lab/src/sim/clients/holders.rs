@@ -1,7 +1,7 @@
 //! Accounts with several holders: how owners make their policies, and how holders sign.
 
 use keyturn_chain::{AccountId, Action, Amount, Reference, encode};
-use keyturn_crypto::{Joint, Keys, Owner, Rule, SecretKey, Signable, Signatures, Signer, Suite};
+use keyturn_crypto::{Joint, Keys, Owner, SecretKey, Signable, Signatures, Signer, Suite};
 
 use super::owners::{NewKeys, Person};
 use crate::sim::Simulation;
@@ -47,10 +47,9 @@ impl Simulation {
         Signer::new(suite.schemes().iter().map(key)).expect("they are one for each scheme")
     }
 
-    /// Whether the next new keys are a joint policy. A few are before the version that has them.
+    /// Whether the next new keys are a joint policy.
     pub(super) fn wants_joint(&mut self) -> bool {
-        let has_them = self.judge.committee().version.has(Rule::JointAccounts);
-        self.clients.rng.percent(self.clients.joint_percent / if has_them { 1 } else { 10 })
+        self.clients.rng.percent(self.clients.joint_percent)
     }
 
     /// A policy of mixed suites, with its secrets. It may keep some of the holders of `owner`.

@@ -10,7 +10,7 @@ use keyturn_chain::{
     AccountId, AccountKind, Action, Amount, AssetCode, AssetTerms, Details, Item, Leg, Memo,
     NewAsset, Order, Pledge, Reference, Step, Suspension, Terms,
 };
-use keyturn_crypto::{Hash, ProtocolVersion, Rule, Signer, Suite};
+use keyturn_crypto::{Hash, Signer, Suite};
 
 use crate::sim::Simulation;
 use crate::sim::operators::Goal;
@@ -98,15 +98,13 @@ impl Simulation {
             terms: VecDeque::new(),
         });
         let goals = &mut self.agenda.goals;
-        let raise = goals.iter().position(|goal| goal.reaches(ProtocolVersion::V5));
         for is_new in self.clients.rng.shuffled([false, true]) {
-            goals.insert(raise.map_or(0, |at| at + 1), Goal::Asset { is_new });
+            goals.push_front(Goal::Asset { is_new });
         }
     }
 
     pub(super) fn tend_house(&mut self) {
-        let is_open =
-            self.clients.percent > 0 && self.judge.committee().version.has(Rule::Clearing);
+        let is_open = self.clients.percent > 0;
         let Some(mut house) = self.clients.house.take_if(|_| is_open) else { return };
         match self.clients.rng.index(30) {
             0..2 => self.open_or_fund(&house),

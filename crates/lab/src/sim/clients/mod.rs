@@ -278,10 +278,8 @@ impl Simulation {
 
     /// A bulk of `payment` and others of its sender: new, waiting and answered ones, some twice.
     fn draw_bulk(&mut self, payment: &Payment) -> Option<Order> {
-        let has_bulks = self.judge.committee().version >= ProtocolVersion::V3;
-        let chance = self.clients.bulk_percent / if has_bulks { 1 } else { 10 };
         let is_first = payment.attempts == 1;
-        if payment.order.payment().is_none() || !self.rng.percent(chance) {
+        if payment.order.payment().is_none() || !self.rng.percent(self.clients.bulk_percent) {
             return None;
         }
         for _ in 0..self.rng.index(3) * usize::from(is_first) {

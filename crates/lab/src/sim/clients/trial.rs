@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use keyturn_api::ErrorCode;
 use keyturn_chain::{Action, Amount, Order, Reference, Transfer};
-use keyturn_crypto::ProtocolVersion;
 
 use crate::sim::judge::Accepted;
 use crate::sim::machine::Thread;
@@ -40,10 +39,10 @@ impl Simulation {
         });
     }
 
-    /// As many valid bulks as fit in `bytes`, if the protocol version has bulks.
+    /// As many valid bulks as fit in `bytes`.
     pub(in crate::sim) fn block_of_bulks(&mut self, mut bytes: usize) -> Vec<Transfer> {
         let (owner, mut bulks) = (self.draw_owner(), Vec::new());
-        while self.judge.committee().version >= ProtocolVersion::V3 {
+        loop {
             let orders = Vec::from_iter((0..Order::MAX_MEMBERS).map(|_| self.empty_payment(owner)));
             let payments: Vec<_> = orders.iter().filter_map(Order::payment).collect();
             let bulk = Order::bulk(orders[0].sender, orders[0].last_valid, &payments);

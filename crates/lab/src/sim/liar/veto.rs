@@ -2,17 +2,15 @@
 //! half as a rotation of its own, so that the chain would refuse the whole as used.
 
 use keyturn_chain::control::Change;
-use keyturn_crypto::{Rule, Scheme, Suite};
+use keyturn_crypto::{Scheme, Suite};
 
 use crate::sim::schemes::break_key;
 use crate::sim::{Group, Simulation};
 
 impl Simulation {
-    /// The operators have agreed on `change`. Before version 4 the veto works, so seeds leave it out.
+    /// The operators have agreed on `change`.
     pub(in crate::sim) fn try_to_veto(&mut self, change: &Change) {
-        if self.judge.committee().version.has(Rule::ClassicalKeysRepeat)
-            && self.is_broken(Scheme::ED25519)
-        {
+        if self.is_broken(Scheme::ED25519) {
             self.take_classical_half(self.liars(), change);
         }
     }

@@ -10,9 +10,7 @@ use keyturn_chain::control::{
 use keyturn_chain::{
     Committee, Epochs, Height, LastingLimits, Member, Roster, ValidatorId, Weight,
 };
-use keyturn_crypto::{
-    Hash, Keyring, Owner, ProtocolVersion, Rule, Scheme, SecretKey, Signer, Suite,
-};
+use keyturn_crypto::{Hash, Keyring, Owner, ProtocolVersion, Scheme, SecretKey, Signer, Suite};
 
 use crate::sim::judge::is_under_a_third;
 use crate::sim::world::trace;
@@ -46,12 +44,7 @@ pub enum Goal {
     Keys(usize),
 }
 
-impl Goal {
-    /// Whether it raises the protocol version to `least` or beyond.
-    pub fn reaches(&self, least: ProtocolVersion) -> bool {
-        matches!(self, Self::Version(version) if *version >= least)
-    }
-}
+impl Goal {}
 
 #[derive(Default)]
 pub struct Agenda {
@@ -247,8 +240,7 @@ impl Simulation {
                 self.propose(Change::Parameters(vec![Parameter::ClassicalAccounts(rule)]), None);
             }
             Goal::LastingLimits(limits @ LastingLimits { per_second, per_account })
-                if self.judge.committee().version >= ProtocolVersion::V5
-                    && self.judge.state.governance().lasting_limits() != limits =>
+                if self.judge.state.governance().lasting_limits() != limits =>
             {
                 let both = [
                     Parameter::LastingPerSecond(per_second),
@@ -257,8 +249,7 @@ impl Simulation {
                 self.propose(Change::Parameters(both.into()), None);
             }
             Goal::Asset { is_new }
-                if view.version >= ProtocolVersion::V5
-                    && let Some(house) = &self.clients.house
+                if let Some(house) = &self.clients.house
                     && self
                         .judge
                         .state
@@ -281,9 +272,7 @@ impl Simulation {
                 self.propose(Change::Parameters(vec![parameter]), None);
             }
             Goal::Suite(suite) => self.propose(Change::Suite(suite), None),
-            Goal::SetTimeBack if view.version.has(keyturn_crypto::Rule::ProposerTime) => {
-                self.set_time_back()
-            }
+            Goal::SetTimeBack => self.set_time_back(),
             Goal::Version(version) => self.propose(Change::Version(version), None),
             Goal::Keys(machine) if view.validator(self.machines[machine].validator).is_some() => {
                 self.replace_keys(machine, &signer);
@@ -373,8 +362,7 @@ impl Simulation {
         };
         let next = Committee::new(next);
         let liars = self.weight_of(self.liars(), &next);
-        let is_enough = next.total_weight() >= Membership::LEAST_TOTAL
-            || !committee.version.has(Rule::NoDeadEnds);
+        let is_enough = next.total_weight() >= Membership::LEAST_TOTAL;
         let is_allowed = is_under_a_third(moved.0, &committee) && is_enough;
         (is_allowed && is_under_a_third(liars, &next)).then_some(change)
     }
@@ -387,7 +375,7 @@ mod tests {
 
     #[test]
     fn new_keys_go_ahead_of_a_removal_that_needs_the_keyless_validator() {
-        let setup = Setup { version: ProtocolVersion::V3, ..Setup::new(4) };
+        let setup = Setup { weights: vec![2; 4], ..Setup::new(4) };
         let mut network = Simulation::with(Seed(1), setup);
         network.agenda.min_ready = Some(Share(7_000));
         network.register_keys(1..4, Scheme::ML_DSA_65);

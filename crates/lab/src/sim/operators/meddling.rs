@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use keyturn_chain::control::{Control, Notice, UnsignedNotice, Word};
-use keyturn_crypto::Rule;
 
 use crate::sim::Simulation;
 use crate::sim::judge::is_under_a_third;
@@ -16,7 +15,7 @@ impl Simulation {
     /// Goes with each fault of a storm, which `lasts` this long.
     pub(in crate::sim) fn meddle(&mut self, doubter: usize, lasts: Duration) {
         let committee = self.judge.committee().clone();
-        if !committee.version.has(Rule::AcceptedHandovers) || self.agenda.motion.is_none() {
+        if self.agenda.motion.is_none() {
             return;
         }
         let is_alone = self.agenda.doubter.is_none()

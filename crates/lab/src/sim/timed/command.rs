@@ -31,7 +31,7 @@ pub struct Args {
     garbage: Garbage,
     /// The protocol version of the genesis [default: the newest]
     #[arg(long, value_name = "V")]
-    #[arg(value_parser = clap::value_parser!(u16).range(1..=i64::from(ProtocolVersion::newest().0)))]
+    #[arg(value_parser = clap::value_parser!(u16).range(i64::from(ProtocolVersion::OLDEST_LIVE.0)..=i64::from(ProtocolVersion::newest().0)))]
     protocol_version: Option<u16>,
     /// The validators' first suite [default: the scenario's]
     #[arg(long)]

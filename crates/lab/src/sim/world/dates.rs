@@ -5,24 +5,21 @@ use std::time::Duration;
 
 use keyturn_chain::control::Change;
 use keyturn_chain::{Ballot, Body, Header, Height, Statement};
-use keyturn_crypto::{Hash, Rule};
+use keyturn_crypto::Hash;
 use keyturn_governance::Leaders;
-use keyturn_ledger::RECENT_CLOCKS;
 use keyturn_protocol::wiring::Mail;
 use keyturn_protocol::{Consensus, Message};
 
 use super::{Simulation, trace};
-use crate::sim::judge::{Verdict, is_quorum, is_under_a_third, require};
+use crate::sim::judge::{Verdict, is_under_a_third, require};
 use crate::sim::operators::Goal;
 use crate::sim::rng::SimRng;
 use crate::sim::{Group, Kind, Seed, Tactic};
 
 /// How far a payment's time may be ahead of the true one.
 const MOST_AHEAD: Duration = Duration::from_secs(20);
-/// How far it may be behind, on top of the blocks that time trails by.
+/// How far it may be behind.
 const MOST_BEHIND: Duration = Duration::from_secs(90);
-/// The most that a block raises the time before protocol version 5.
-const MAX_TIME_STEP_MS: u64 = 120_000;
 
 pub(super) struct Dates {
     /// For all that concerns wall clocks, so that they leave a seed's other draws as they are.
@@ -31,25 +28,14 @@ pub(super) struct Dates {
     launch_delay: Duration,
     /// The true time at which each block was first prepared.
     prepared_ms: BTreeMap<Hash, u64>,
-    /// The last height that wrong clocks could decide with one right one that heard no other.
-    unwitnessed: Height,
-    /// The fastest clock of the blocks that could take any. Time can rise that far, and never falls.
-    fastest_taken_ms: u64,
     /// The time to which the operators have agreed to go back, until a block does so.
     set_back_ms: Option<u64>,
 }
 
 impl Dates {
     pub fn new(seed: Seed) -> Self {
-        let (launch_delay, prepared_ms, unwitnessed, fastest_taken_ms) = Default::default();
-        Self {
-            rng: SimRng::new(Seed(!seed.0)),
-            launch_delay,
-            prepared_ms,
-            unwitnessed,
-            fastest_taken_ms,
-            set_back_ms: None,
-        }
+        let (launch_delay, prepared_ms) = Default::default();
+        Self { rng: SimRng::new(Seed(!seed.0)), launch_delay, prepared_ms, set_back_ms: None }
     }
 }
 
@@ -123,17 +109,6 @@ impl Simulation {
         self.machines_that(|it| !it.is_honest() || it.clock.wall_offset_ms != 0)
     }
 
-    /// Whether payments wait while the time climbs to fast clocks, as they may before protocol version 5.
-    pub(in crate::sim) fn follows_fast_clocks(&self) -> bool {
-        let (tip, committee) = (self.judge.height(), self.judge.committee());
-        let time_at = |height| self.judge.block(height).map_or(0, |(header, _)| header.time_ms);
-        let before_ms = time_at(tip.back(RECENT_CLOCKS as u64)).max(self.wall_ms());
-        let mut processes = self.honest().filter_map(|machine| self.process(machine));
-        !is_under_a_third(self.weight_of(self.wrong_clocks(), committee), committee)
-            && time_at(tip) >= before_ms + MAX_TIME_STEP_MS
-            && processes.any(|process| process.status.time_is_behind)
-    }
-
     /// A liar that equivocates tells each peer a clock of its own, or none.
     pub(super) fn tell_clock_as_liar(
         &mut self,
@@ -153,54 +128,10 @@ impl Simulation {
         }
     }
 
-    /// Notes the heights that wrong clocks can decide together with one right one that hears no other.
-    pub(super) fn watch_clocks(&mut self) {
-        let (committee, wrong) = (self.judge.committee(), self.wrong_clocks());
-        let is_lone_witness = |machine: usize| {
-            let (heard, weight) =
-                (self.clocks_heard_by(machine), |group| self.weight_of(group, committee));
-            let own = weight(machine.into());
-            is_quorum(weight(wrong | machine.into()), committee)
-                && weight((heard - wrong) | machine.into()) == own
-                && (heard.meets(wrong) || !is_quorum(own, committee))
-        };
-        if (self.everyone() - wrong - self.unserved()).any(is_lone_witness) {
-            self.dates.unwitnessed = self.judge.height().next();
-        }
-    }
-
-    /// Judges a block that has just committed.
+    /// Judges a block that has just committed, by the time at which it was first prepared.
     pub(super) fn check_date(&mut self, header: &Header, body: &Body) -> Verdict {
-        let (height, committee) = (header.height, self.judge.committee_at(header.height));
         let true_ms = self.dates.prepared_ms.get(&header.hash()).copied();
         let true_ms = true_ms.unwrap_or_else(|| self.wall_ms());
-        if committee.version.has(Rule::ProposerTime) {
-            return self.check_proposers_time(header, body, true_ms);
-        }
-        let block_time = self.genesis.block_settings(committee).block_time();
-        let most_behind = MOST_BEHIND + block_time * RECENT_CLOCKS as u32;
-        let is_ahead = Duration::from_millis(header.time_ms.saturating_sub(true_ms)) > MOST_AHEAD;
-        let is_behind = Duration::from_millis(true_ms.saturating_sub(header.time_ms)) > most_behind;
-        let takes_any_clock = header.round >= Leaders::FAST_ROUNDS
-            || height <= self.dates.unwitnessed
-            || !is_under_a_third(self.weight_of(self.wrong_clocks(), committee), committee);
-        if takes_any_clock {
-            self.dates.fastest_taken_ms = self.dates.fastest_taken_ms.max(body.clock_ms);
-        }
-        let is_wrong = (is_ahead && header.time_ms > self.dates.fastest_taken_ms)
-            || (is_behind && !takes_any_clock);
-        // The next block may commit before the next tick.
-        self.watch_clocks();
-        require!(
-            !is_wrong || body.transfers.is_empty(),
-            Dates,
-            "the payments of block {height} are dated {} ms late",
-            i128::from(header.time_ms) - i128::from(true_ms)
-        )
-    }
-
-    /// Judges a block of protocol version 5 that was first prepared at `true_ms`.
-    fn check_proposers_time(&mut self, header: &Header, body: &Body, true_ms: u64) -> Verdict {
         let Header { height, round, time_ms, .. } = *header;
         let committee = self.judge.committee_at(height);
         let mut earliest_ms = match height.back(1) {

@@ -39,8 +39,6 @@ struct End {
     opened_at: Duration,
     heard_at: Duration,
     proved_at: Option<Duration>,
-    /// Whether the far end's clock has come, since it is this `peer`.
-    has_clock: bool,
     /// When the last of the batches that this end has sent arrives.
     data_arrives_at: Duration,
 }
@@ -134,7 +132,6 @@ impl Simulation {
             opened_at: self.now,
             heard_at: self.now,
             proved_at: is_proved.then_some(self.now),
-            has_clock: false,
             data_arrives_at: self.now,
         };
         self.add_end(near, far, end);
@@ -160,7 +157,7 @@ impl Simulation {
         if peer == end.peer {
             self.mesh.ends.insert((near, far), end);
         } else {
-            self.add_end(near, far, End { peer, has_clock: false, ..end });
+            self.add_end(near, far, End { peer, ..end });
         }
     }
 
@@ -235,12 +232,6 @@ impl Simulation {
         self.mesh.ends_at(from).filter(|(_, end)| is_named(end.peer)).map(|(far, _)| far).collect()
     }
 
-    /// The validators' machines whose clocks `machine` has heard on its present links.
-    pub(super) fn clocks_heard_by(&self, machine: usize) -> Group {
-        let is_heard = |end: &End| end.has_clock && matches!(end.peer, Peer::Validator(_));
-        self.mesh.ends_at(machine).filter(|(_, end)| is_heard(end)).map(|(far, _)| far).collect()
-    }
-
     /// Sends what a process asks to send.
     pub(super) fn send(&mut self, from: usize, Outgoing { to, mut message }: Outgoing) {
         if let Message::Consensus(Consensus::Batch(batch)) = &mut message {
@@ -313,9 +304,8 @@ impl Simulation {
     }
 
     pub(super) fn deliver(&mut self, from: usize, to: usize, link: u64, message: Message) {
-        let end = self.mesh.ends.get_mut(&(to, from)).filter(|end| end.link == link);
-        let Some(&mut End { peer, ref mut has_clock, .. }) = end else { return };
-        *has_clock |= is_clock(&message);
+        let end = self.mesh.ends.get(&(to, from)).filter(|end| end.link == link);
+        let Some(&End { peer, .. }) = end else { return };
         trace!(self, Messages, "m{from} -> m{to}: {}", describe(&message));
         if is_clock(&message) {
             return wiring::route_message(peer, message, |mail| self.post_quietly(to, mail));

@@ -253,7 +253,6 @@ impl Simulation {
                 self.tend_forger();
                 self.tend_thief();
                 self.watch_progress();
-                self.watch_clocks();
                 self.timeline.plan(self.now + TICK, Event::Tick);
             }
         }

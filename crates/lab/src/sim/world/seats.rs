@@ -1,6 +1,8 @@
 //! What the judge needs to know of a machine's seat, and the move of a validator to another machine.
 
+use keyturn_chain::control::{Control, Word};
 use keyturn_chain::{Height, SeatId, Vote};
+use keyturn_protocol::{Done, Input, Released};
 
 use super::{Simulation, trace};
 use crate::sim::judge::{Signatory, Verdict};
@@ -24,6 +26,20 @@ impl Simulation {
     pub fn holds_seat(&self, machine: usize) -> bool {
         let named = self.judge.seats.id_at(self.machines[machine].validator, self.height().next());
         named.is_some() && named == self.starts_of(machine).pop()
+    }
+
+    /// Ends [`Setup::loses_claims`](crate::sim::Setup::loses_claims).
+    pub fn let_claims_through(&mut self) {
+        self.setup.loses_claims = false;
+    }
+
+    pub(super) fn lose_claims(&self, released: &mut Released) {
+        let is_claim = |input: &Input| {
+            let Input::Done(Done::Carry(bundle)) = input else { return false };
+            let mut notices = bundle.controls.iter().filter_map(Control::notice);
+            notices.any(|it| matches!(it.word, Word::Seat { .. }))
+        };
+        released.inputs.retain(|input| !(self.setup.loses_claims && is_claim(input)));
     }
 
     /// What the guard of `machine`, or of its signer, draws at its start.

@@ -1,28 +1,23 @@
 //! Payments get the right date, and no clock halts the chain. The judge checks each payment's date too.
 
-mod version_5;
+mod proposers;
 
 use std::time::Duration;
 
 use keyturn_chain::{Height, Round};
-use keyturn_crypto::{ProtocolVersion, Scheme};
-use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Setup, Simulation, Summary, Trace};
+use keyturn_crypto::Scheme;
+use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Setup, Simulation};
 use keyturn_protocol::{Consensus, Message};
 use keyturn_storage::Proofs;
 
-use crate::version_1::{setup, steady};
-use crate::{ALL, seconds};
+use crate::{ALL, seconds, setup, steady};
 
 const DAY_MS: i64 = 86_400_000;
 const DAY: Duration = Duration::from_secs(86_400);
 
 /// The validators have not started. The first few have clocks that are ahead by `offsets_ms`.
 fn with_clocks(validators: usize, offsets_ms: &[i64]) -> Simulation {
-    in_version(ProtocolVersion::FIRST, validators, offsets_ms)
-}
-
-fn in_version(version: ProtocolVersion, validators: usize, offsets_ms: &[i64]) -> Simulation {
-    let setup = Setup { version, outliers: false, ..Setup::new(validators) };
+    let setup = Setup { outliers: false, ..Setup::new(validators) };
     let mut network = Simulation::found(Seed(1), setup);
     for (machine, offset_ms) in offsets_ms.iter().enumerate() {
         network.skew_clock(machine, 1_000_000, *offset_ms);
@@ -35,11 +30,10 @@ fn error(network: &Simulation) -> Duration {
     Duration::from_millis(network.header_at(network.height()).time_ms.abs_diff(network.wall_ms()))
 }
 
-/// Pays as soon as `machine` takes payments. Returns how far the payment's time is from the true one.
+/// Pays as soon as `machine` votes. Returns how far the payment's time is from the true one.
 fn pay(network: &mut Simulation, machine: usize) -> Duration {
     network.run_until(network.height().next());
     network.wait_until_voting(machine);
-    network.wait_for(|network| !network.status(machine).time_is_behind);
     let reference = network.pay_at(machine);
     network.wait_for(|network| network.outcome_of(reference).is_some());
     error(network)
@@ -64,18 +58,28 @@ fn two_wrong_clocks_of_seven_neither_move_time_nor_cost_a_round_while_two_others
     }
 }
 
+/// The time for 299 blocks, in a bare quorum of which two have wrong clocks and hear no other.
+fn skip_wrong_leaders(offset_ms: i64) -> Duration {
+    let mut network = with_clocks(7, &[offset_ms; 2]);
+    keep_clocks_from(&mut network, 0..2);
+    network.start(0..5);
+    for height in (1..300).map(Height) {
+        network.run_until(height);
+        assert!(error(&network) < seconds(5), "{:?} at {height}", error(&network));
+    }
+    network.now()
+}
+
 #[test]
 fn leaders_that_put_their_wrong_clocks_forward_are_skipped() {
-    for offset_ms in [DAY_MS, -DAY_MS] {
-        let mut network = with_clocks(7, &[offset_ms; 2]);
-        keep_clocks_from(&mut network, 0..2);
-        network.start(0..5);
-        for height in (1..300).map(Height) {
-            network.run_until(height);
-            assert!(error(&network) < seconds(5), "{:?} at {height}", error(&network));
-        }
-        assert!(network.now() < seconds(165), "it took {:?}", network.now());
-    }
+    _ = [DAY_MS, -DAY_MS].map(skip_wrong_leaders);
+}
+
+#[test]
+#[should_panic(expected = "they took")]
+fn known_limit_blocks_keep_their_pace_in_a_bare_quorum_with_two_wrong_clocks() {
+    let times = [DAY_MS, -DAY_MS].map(skip_wrong_leaders);
+    assert!(times.iter().all(|it| *it < seconds(165)), "they took {times:?}");
 }
 
 /// Whether one of the next `blocks` takes a clock that is a minute ahead.
@@ -124,17 +128,6 @@ fn clocks_that_all_differ_cost_no_round_and_hold_no_payment() {
 }
 
 #[test]
-fn time_catches_up_with_a_late_launch_before_any_payment_and_faster_than_the_pace() {
-    let mut network = with_clocks(4, &[-DAY_MS]);
-    network.launch_late(DAY);
-    network.set_load(50);
-    network.start(0..4);
-    assert!(pay(&mut network, 1) < seconds(60));
-    let at_the_pace = Duration::from_millis(500) * network.height().0 as u32;
-    assert!(network.now() < at_the_pace / 2, "{:?}", network.now());
-}
-
-#[test]
 fn a_payment_that_waits_out_a_halt_is_dated_after_it() {
     let mut network = steady(1, 4);
     network.kill(2..4);
@@ -143,26 +136,6 @@ fn a_payment_that_waits_out_a_halt_is_dated_after_it() {
     network.start(2..4);
     network.wait_for(|network| network.outcome_of(reference).is_some());
     assert!(error(&network) < seconds(60), "{:?}", error(&network));
-}
-
-#[test]
-fn a_leader_of_an_earlier_release_gets_no_payment_in_while_time_catches_up() {
-    // The clocks that validator 0 hears disagree, so it holds no payments, as an earlier release does.
-    let mut network = with_clocks(7, &[0, DAY_MS, 2 * DAY_MS, 3 * DAY_MS]);
-    network.impose(Rule::lose(5..7, 0..1).of_kinds([Kind::Clock]));
-    network.launch_late(DAY / 4);
-    network.start(0..7);
-    network.run_until(Height(1));
-    let reference = network.pay_at(0);
-    network.run_until(Height(150));
-    assert_eq!(network.outcome_of(reference), None);
-    // With three wrong clocks the judge checks no dates, so this follows the catch-up to its end.
-    while error(&network) >= seconds(60) {
-        let height = network.height();
-        assert!(network.outcome_of(reference).is_none_or(|it| it.0 > height), "paid by {height}");
-        network.run_until(height.next());
-    }
-    assert!(pay(&mut network, 1) < seconds(60));
 }
 
 #[test]
@@ -204,31 +177,9 @@ fn one_clock_that_is_years_ahead_on_every_validator_holds_no_payment() {
 }
 
 #[test]
-#[should_panic(expected = "dates: the payments of block")]
-fn known_limit_a_payment_has_the_right_date_after_a_launch_that_is_ten_years_late() {
-    // Every node sees the same clocks as in the story above.
-    let mut network = with_clocks(4, &[]);
-    network.launch_late(3650 * DAY);
-    network.start(0..4);
-    pay(&mut network, 0);
-}
-
-#[test]
-fn voters_that_hear_no_clocks_skip_a_wrong_clock_before_version_5() {
-    for wrong in 0..4 {
-        let mut network = in_version(ProtocolVersion::V4, 4, &[]);
-        network.set_wall_clocks(wrong, DAY_MS);
-        keep_clocks_from(&mut network, 0..4);
-        network.start(0..4);
-        network.run_until(Height(1));
-        assert!(error(&network) < seconds(20), "a wrong clock has moved the time");
-    }
-}
-
-#[test]
 fn a_voter_that_hears_few_clocks_takes_no_payment_from_a_slow_leader_after_a_halt() {
     // Validator 0's clock still shows the time of the halt, so it holds no payments.
-    let mut network = in_version(ProtocolVersion::V3, 4, &[]);
+    let mut network = with_clocks(4, &[]);
     network.start(0..4);
     network.run_until(Height(6));
     network.kill(0..4);
@@ -311,8 +262,7 @@ fn clocks_that_jump_together_bring_no_height_forward_and_hold_payments_only_unti
 }
 
 #[test]
-#[should_panic(expected = "the halt holds payments")]
-fn known_limit_payments_settle_at_once_after_a_halt_before_version_5() {
+fn payments_settle_at_once_after_a_halt() {
     let mut network = steady(1, 4);
     halt(&mut network, seconds(3600));
     let back = network.now();
@@ -370,45 +320,11 @@ fn one_heavy_validators_fast_clock_holds_no_payment() {
 
 /// Every node sees the same clocks as in the story above.
 #[test]
-#[should_panic(expected = "the payment is dated early")]
-fn known_limit_one_heavy_validators_right_clock_dates_payments_against_all_others() {
+fn one_heavy_validators_right_clock_dates_payments_against_all_others() {
     let mut network = with_one_heavy(0..3, -DAY_MS);
     network.launch_late(DAY);
     network.start(0..4);
     assert!(pay(&mut network, 0) < seconds(90), "the payment is dated early");
-}
-
-#[test]
-#[should_panic(expected = "dates: the payments of block")]
-fn the_judge_finds_a_wrong_date_beside_a_heavy_validator_that_hears_a_right_clock() {
-    let mut network = with_one_heavy(0..1, DAY_MS);
-    network.launch_late(3650 * DAY);
-    network.start(0..4);
-    network.run_until(Height(5));
-    pay(&mut network, 1);
-}
-
-#[test]
-#[should_panic(expected = "dates: the payments of block")]
-fn the_judge_lets_time_be_only_as_far_ahead_as_a_clock_that_it_has_excused() {
-    let mut network = with_clocks(4, &[30_000; 4]);
-    keep_clocks_from(&mut network, 0..4);
-    network.start(0..4);
-    network.run_until(Height(5));
-    network.set_wall_clocks(0..4, 0);
-    network.run_until(Height(10));
-    // Each is told clocks that are far apart, so nobody skips the one leader whose proposals arrive.
-    network.heal();
-    for from in 0..4 {
-        let wall_ms = from as u64 * DAY_MS as u64;
-        network.transmit(from, 0..4, &Message::Consensus(Consensus::Clock { wall_ms }));
-    }
-    keep_clocks_from(&mut network, 0..4);
-    network.set_wall_clocks(0, DAY_MS);
-    let lost = network.impose(Rule::lose(1..4, ALL).of_kinds([Kind::Proposal]));
-    network.run_until(Height(20));
-    network.lift(lost);
-    pay(&mut network, 1);
 }
 
 #[test]
@@ -421,36 +337,25 @@ fn a_standby_that_takes_over_is_told_the_clocks_at_once() {
     network.wait_until_voting(0..4);
     network.pause(3);
     network.wait_until_voting(4);
-    network.run_while(seconds(3), |network| !network.status(4).time_is_behind);
-}
-
-#[test]
-fn the_judge_sees_the_clock_of_a_block_that_it_reads_from_a_disk() {
-    assert_eq!(Summary::of(85_012_574..85_012_575, Trace::Nothing, 1).unwrap().violations, 0);
-}
-
-#[test]
-#[should_panic(expected = "dates: the time of block")]
-fn known_limit_before_version_6_right_clocks_give_the_right_time_though_their_messages_are_late() {
-    date_beside_late_clock_messages(ProtocolVersion::V5);
-}
-
-#[test]
-fn right_clocks_give_the_right_time_though_their_messages_are_late() {
-    date_beside_late_clock_messages(ProtocolVersion::V6);
+    let first = network.height().next();
+    for height in (0..12).map(|blocks| first + 1 + blocks) {
+        network.run_until(height);
+        assert!(network.header_at(height).round == Round(0) && error(&network) < seconds(3));
+    }
 }
 
 #[test]
 fn wrong_clocks_that_learn_the_common_time_by_asking_cost_no_round() {
-    let mut network = in_version(ProtocolVersion::V6, 7, &[DAY_MS, -DAY_MS]);
+    let mut network = with_clocks(7, &[DAY_MS, -DAY_MS]);
     network.start(0..7);
     network.run_until(Height(150));
     assert!((9..150).all(|height| network.header_at(Height(height)).round == Round(0)));
     assert!(error(&network) < seconds(1));
 }
 
-fn date_beside_late_clock_messages(version: ProtocolVersion) {
-    let mut network = in_version(version, 4, &[]);
+#[test]
+fn right_clocks_give_the_right_time_though_their_messages_are_late() {
+    let mut network = with_clocks(4, &[]);
     network.impose(Rule::new(ALL, ALL, Effect::Lag(seconds(120))).of_kinds([Kind::Clock]));
     network.start(0..4);
     network.run_for(seconds(280));

@@ -1,11 +1,9 @@
-//! From protocol version 5 on, a block's time is its proposer's.
-
-use keyturn_chain::control::Change;
+//! A block's time is its proposer's.
 
 use super::*;
 
 fn started(validators: usize, offsets_ms: &[i64]) -> Simulation {
-    let mut network = in_version(ProtocolVersion::usual(), validators, offsets_ms);
+    let mut network = with_clocks(validators, offsets_ms);
     network.start(0..validators);
     network.run_until(Height(8));
     network
@@ -34,7 +32,7 @@ fn a_payment_settles_with_the_right_date_within_five_seconds_of_a_weeks_halt() {
 
 #[test]
 fn a_launch_that_is_ten_years_late_has_the_right_time_from_its_first_block() {
-    let mut network = in_version(ProtocolVersion::usual(), 4, &[-3650 * DAY_MS]);
+    let mut network = with_clocks(4, &[-3650 * DAY_MS]);
     network.launch_late(3650 * DAY);
     network.start(0..4);
     network.run_until(Height(1));
@@ -43,7 +41,7 @@ fn a_launch_that_is_ten_years_late_has_the_right_time_from_its_first_block() {
 
 #[test]
 fn the_first_block_after_a_halt_has_the_right_time_although_its_fast_rounds_fail() {
-    let mut network = in_version(ProtocolVersion::usual(), 4, &[]);
+    let mut network = with_clocks(4, &[]);
     network.launch_late(DAY);
     network.impose(Rule::lose(ALL, ALL).only(|message| {
         matches!(message, Message::Consensus(Consensus::Proposal(it)) if it.block.header.round < Round(6))
@@ -58,7 +56,7 @@ fn the_first_block_after_a_halt_has_the_right_time_although_its_fast_rounds_fail
 fn a_leader_with_a_wrong_clock_is_skipped_by_voters_that_hear_no_clocks() {
     for offset_ms in [DAY_MS, -DAY_MS] {
         for wrong in 0..4 {
-            let mut network = in_version(ProtocolVersion::usual(), 4, &[]);
+            let mut network = with_clocks(4, &[]);
             network.set_wall_clocks(wrong, offset_ms);
             network.launch_late(DAY);
             keep_clocks_from(&mut network, 0..4);
@@ -147,16 +145,6 @@ fn a_time_that_has_run_ahead_costs_no_round_and_a_proposal_sets_it_back() {
     network.audit();
 }
 
-#[test]
-fn raising_the_version_ends_the_wait_for_the_time_to_catch_up() {
-    let mut network = in_version(ProtocolVersion::V4, 4, &[]);
-    network.launch_late(365 * DAY);
-    network.start(0..4);
-    network.wait_for(|network| network.height() > Height(1) && network.status(0).time_is_behind);
-    network.propose(Change::Version(ProtocolVersion::V5), None);
-    assert!(pay(&mut network, 0) < seconds(3));
-}
-
 /// Validator 3 of four is down, the clock of 2 is slow, and the link between 1 and 2 has failed.
 fn with_a_slow_clock_beside_a_lost_link() -> Simulation {
     let mut network = started(4, &[0, 0, -2 * DAY_MS]);
@@ -220,14 +208,14 @@ fn pay_after_a_halt(mut network: Simulation, round: Round) -> Duration {
 
 #[test]
 fn an_honest_leader_puts_no_payment_under_a_time_that_it_knows_to_be_old() {
-    let network = in_version(ProtocolVersion::usual(), 4, &[]);
+    let network = with_clocks(4, &[]);
     assert!(pay_after_a_halt(network, Round(10)) < seconds(5));
 }
 
 #[test]
 #[should_panic(expected = "the payment is dated before the halt")]
 fn known_limit_a_late_rounds_leader_with_a_slow_clock_dates_no_payment_before_a_halt() {
-    let mut network = in_version(ProtocolVersion::usual(), 4, &[0, -2 * DAY_MS]);
+    let mut network = with_clocks(4, &[0, -2 * DAY_MS]);
     keep_clocks_from(&mut network, 1..2);
     let error = pay_after_a_halt(network, Round(6));
     assert!(error < seconds(90), "the payment is dated before the halt");

@@ -1,11 +1,9 @@
-//! The stories of restarts and handovers again, on a network that is founded at protocol version 1.
+//! The stories of restarts and handovers again, on a network whose seats stay vacant.
 
-#![expect(clippy::duplicate_mod, reason = "each story takes its version from its parent module")]
+#![expect(clippy::duplicate_mod, reason = "each story takes its network from its parent module")]
 
 #[path = "activation.rs"]
 mod activation;
-#[path = "before_version_5.rs"]
-mod before_version_5;
 #[path = "known_limits.rs"]
 mod known_limits;
 #[path = "lost_records.rs"]
@@ -16,14 +14,15 @@ mod repairs;
 mod restarts;
 #[path = "standby.rs"]
 mod standby;
+#[path = "vacant_seats.rs"]
+mod vacant_seats;
 
-use keyturn_crypto::ProtocolVersion;
 use keyturn_lab::sim::{Setup, Simulation};
 
 use crate::running_with;
 
 pub fn setup(validators: usize) -> Setup {
-    Setup { version: ProtocolVersion::FIRST, ..Setup::new(validators) }
+    Setup { loses_claims: true, ..Setup::new(validators) }
 }
 
 fn running(seed: u64, validators: usize) -> Simulation {

@@ -1,7 +1,7 @@
-//! Protocol version 4: what the seeds meet too seldom, or never with their short signatures.
+//! Joint accounts and new keys: what the seeds meet too seldom, or never with their short signatures.
 
 use keyturn_chain::{Height, Outcome, Reason, Reference, ValidatorId};
-use keyturn_crypto::{ProtocolVersion, Scheme, SecretKey, Signer, Suite};
+use keyturn_crypto::{Scheme, SecretKey, Signer, Suite};
 use keyturn_lab::sim::{Group, Schemes, Setup, Simulation};
 
 use crate::running_with;
@@ -10,8 +10,7 @@ use crate::running_with;
 const ASKER: (usize, usize) = (0, 0);
 
 fn with_full_signatures(seed: u64) -> Simulation {
-    let (version, schemes) = (ProtocolVersion::V4, Schemes::FullSize);
-    running_with(seed, Setup { version, schemes, ..Setup::new(4) })
+    running_with(seed, Setup { schemes: Schemes::FullSize, ..Setup::new(4) })
 }
 
 fn outcome(network: &mut Simulation, reference: Reference) -> Option<Outcome> {
@@ -35,8 +34,8 @@ fn a_policy_is_refused_if_it_is_too_long_to_store_or_to_replace() {
     let mut network = with_full_signatures(2);
     let (strongest, bad) = (Suite::single(Scheme(3)), Outcome::Rejected(Reason::BadKeys));
     for (threshold, suites, right) in [
-        (7, &[Suite::HYBRID; 8][..], Outcome::Settled),
-        (8, &[Suite::HYBRID; 8], bad),
+        (5, &[Suite::HASH_BASED; 6][..], Outcome::Settled),
+        (6, &[Suite::HASH_BASED; 6], bad),
         (1, &[strongest; 6], Outcome::Settled),
         (1, &[strongest; 7], bad),
     ] {
@@ -45,9 +44,9 @@ fn a_policy_is_refused_if_it_is_too_long_to_store_or_to_replace() {
     }
 }
 
-/// Whether validator 0 gets new hybrid keys, although a liar registers their classical half.
-fn gets_new_keys(version: ProtocolVersion) -> bool {
-    let mut network = running_with(3, Setup { version, ..Setup::new(4) });
+#[test]
+fn a_validator_gets_new_hybrid_keys_although_a_liar_registers_their_classical_half() {
+    let mut network = running_with(3, Setup::new(4));
     network.register_keys(0..4, Scheme::ML_DSA_65);
     network.schedule(Suite::HYBRID, Height(20));
     network.run_until(Height(22));
@@ -62,11 +61,5 @@ fn gets_new_keys(version: ProtocolVersion) -> bool {
     let keys_of = |id| &network.committee_at(Height(90)).member(ValidatorId(id)).unwrap().keys;
     assert_eq!(keys_of(3).get(Scheme::ED25519), new.keys().get(Scheme::ED25519));
     network.audit();
-    *keys_of(0) == new.keys()
-}
-
-#[test]
-fn a_forger_vetoes_new_keys_only_before_version_4() {
-    assert!(gets_new_keys(ProtocolVersion::V4));
-    assert!(!gets_new_keys(ProtocolVersion::V3));
+    assert_eq!(*keys_of(0), new.keys());
 }

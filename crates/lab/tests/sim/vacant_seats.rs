@@ -1,15 +1,12 @@
-//! Stories of restarts and handovers that cannot happen on protocol version 5.
+//! Stories of restarts and handovers that can happen only while a seat is vacant.
 
 use std::time::Duration;
 
 use keyturn_chain::Height;
-use keyturn_chain::control::Change;
-use keyturn_chain::control::view::Stage;
-use keyturn_crypto::{ProtocolVersion, Scheme};
-use keyturn_lab::sim::{Effect, Rule, Seed, Setup, Simulation};
+use keyturn_lab::sim::{Effect, Rule, Setup, Simulation};
 use keyturn_protocol::Standing;
 
-use super::known_limits::{ACTIVATION, before_a_switch, reaches};
+use super::known_limits::{ACTIVATION, reaches};
 use super::standby::{is_voting, with_standby};
 use super::{running, setup, steady};
 use crate::{running_with, seconds};
@@ -49,25 +46,6 @@ fn a_standby_waits_for_no_new_heights_after_a_first_node_that_resumed_in_a_stall
 }
 
 #[test]
-fn old_builds_stop_where_a_new_version_activates_and_return_once_upgraded() {
-    let mut network = Simulation::found(Seed(7), setup(10));
-    (0..3).for_each(|node| network.install(node, ProtocolVersion::FIRST));
-    network.start(0..10);
-    network.set_min_ready(0.67);
-    network.propose(Change::Version(ProtocolVersion(2)), Some(Height(20)));
-
-    network.run_until(Height(18));
-    assert!((0..3).all(|node| network.is_up(node)));
-    network.run_until(Height(25));
-    assert!((0..3).all(|node| !network.is_up(node)));
-
-    (0..3).for_each(|node| network.install(node, ProtocolVersion(2)));
-    network.start(0..3);
-    network.wait_until_voting(0..10);
-    network.audit();
-}
-
-#[test]
 #[should_panic(expected = "both copies sign")]
 fn known_limit_of_two_copies_that_start_together_with_no_link_only_one_signs() {
     // It takes a close race.
@@ -94,27 +72,8 @@ fn start_two_copies_together(seed: u64) {
 }
 
 #[test]
-#[should_panic(expected = "the chain locks in on keys that are gone")]
-fn known_limit_before_version_5_keys_that_are_lost_between_their_report_and_the_cut_off_postpone_the_switch()
- {
-    let mut network = before_a_switch(10, Stage::Approved);
-    network.withhold_keys(0..4, Scheme::ML_DSA_65);
-    network.run_until(ACTIVATION.back(1));
-    assert!(reaches(&mut network, ACTIVATION), "the chain locks in on keys that are gone");
-}
-
-#[test]
-#[should_panic(expected = "the switch has no fallback")]
-fn known_limit_before_version_5_keys_that_are_lost_after_the_lock_in_do_not_halt_the_chain() {
-    let mut network = before_a_switch(10, Stage::Locked);
-    network.withhold_keys(0..4, Scheme::ML_DSA_65);
-    network.run_until(ACTIVATION.back(1));
-    assert!(reaches(&mut network, ACTIVATION), "the switch has no fallback");
-}
-
-#[test]
-fn before_version_5_a_needed_newcomer_with_one_link_does_not_halt_the_chain() {
-    let setup = Setup { version: ProtocolVersion::V4, weights: vec![10; 4], ..Setup::new(4) };
+fn a_needed_newcomer_with_one_link_does_not_halt_the_chain() {
+    let setup = Setup { weights: vec![10; 4], ..setup(4) };
     let mut network = running_with(1, setup);
     let newcomer = network.add_validators(&[10], ACTIVATION);
     network.set_min_ready(0.67);
@@ -131,7 +90,45 @@ fn before_version_5_a_needed_newcomer_with_one_link_does_not_halt_the_chain() {
 }
 
 #[test]
-#[should_panic(expected = "one of ten halts the chain")]
-fn known_limit_a_switch_at_the_least_min_ready_outlasts_the_failure_of_one_in_ten() {
+fn a_switch_at_the_least_min_ready_outlasts_the_failure_of_one_in_ten() {
     super::known_limits::lose_one_in_ten_at_the_least_min_ready();
+}
+
+/// Whether a newcomer gets its seat in a committee of five, of which another is down.
+fn is_needed_newcomer_seated(loses_its_record: bool) -> bool {
+    let mut network = running_with(1, Setup { weights: vec![10; 4], ..setup(4) });
+    let newcomer = network.add_validators(&[10], Height(30));
+    network.set_min_ready(0.67);
+    network.kill(3);
+    if loses_its_record {
+        network.lose_record(4);
+    }
+    network.start(newcomer);
+    network.run_until(Height(100));
+    network.status(4).standing == Standing::Voting
+}
+
+#[test]
+fn a_needed_newcomer_with_its_record_is_seated() {
+    assert!(is_needed_newcomer_seated(false));
+}
+
+#[test]
+fn a_needed_newcomer_that_has_lost_its_record_is_seated() {
+    assert!(is_needed_newcomer_seated(true), "the change still waits");
+}
+
+#[test]
+#[should_panic(expected = "the wiped node stays out")]
+fn known_limit_a_wiped_validator_votes_at_its_vacant_seat_though_one_peer_is_out_of_its_reach() {
+    let mut network = running(1, 4);
+    let firewall = network.impose(Rule::new(3, 0, Effect::Sever).both_ways());
+    network.wipe(3);
+    network.start(3);
+    network.run_until(network.height() + 60);
+    let votes = network.status(3).standing == Standing::Voting;
+
+    network.lift(firewall);
+    network.wait_until_voting(3);
+    assert!(votes, "the wiped node stays out");
 }
