@@ -30,7 +30,11 @@ pub fn genesis(name: &str, weights: &[u64]) -> Genesis {
     };
     let accounts = Allocation { count: 0, supply: Amount(0), root: Hash::default() };
     let founders = (0..).zip(weights).map(founder).collect();
-    Genesis { epoch_blocks: EPOCHS.0, ..Genesis::new(name.to_owned(), 0, founders, accounts) }
+    Genesis {
+        epoch_blocks: EPOCHS.0,
+        version: keyturn_crypto::ProtocolVersion::FIRST,
+        ..Genesis::new(name.to_owned(), 0, founders, accounts)
+    }
 }
 
 /// The committee after `old`, with every member keyed for `suite`.

@@ -75,7 +75,11 @@ impl Chain {
         });
         let accounts = Allocation { count: 0, supply: Amount(0), root: Hash::default() };
         let genesis = Genesis::new("test".to_owned(), 0, founders.collect(), accounts);
-        let genesis = Genesis { epoch_blocks: epochs.0, ..genesis };
+        let genesis = Genesis {
+            epoch_blocks: epochs.0,
+            version: keyturn_crypto::ProtocolVersion::FIRST,
+            ..genesis
+        };
         Self {
             governance: Governance::new(&genesis),
             schedule: Schedule::new(&genesis).unwrap(),

@@ -1,17 +1,11 @@
 //! Many payments under one signature, each with a result of its own.
 
-use keyturn::localnet::Init;
 use keyturn_api::frames::FrameReader;
 use keyturn_api::{BINARY, JointProgress, paths};
 use keyturn_chain::{Action, Amount, Order, Outcome, Transfer, encode};
-use keyturn_crypto::ProtocolVersion;
 use serde_json::{Value, json};
 
 use crate::harness::{BALANCE, Net, hex_of, receipts, settings};
-
-async fn network(version: ProtocolVersion) -> Net {
-    Net::up(&Init { protocol_version: Some(version), ..settings(1) }).await
-}
 
 /// Account 0's payments to account 1, each as its amount and its reference.
 fn bulk(net: &Net, payments: impl IntoIterator<Item = (u64, u128)>) -> Transfer {
@@ -30,7 +24,7 @@ async fn results(net: &Net, transfers: &[String]) -> Vec<Value> {
 
 #[tokio::test]
 async fn each_member_of_a_bulk_gets_its_own_result_and_is_paid_once() {
-    let net = network(ProtocolVersion::V3).await;
+    let net = Net::up(&settings(1)).await;
     net.settle(0, &[net.pay(0, 1, 1, 1), net.pay(0, 1, 10, 2)]).await;
     // A resend, a rival for a reference, a new one twice, a rival of that one, and an overdraft.
     let mixed = bulk(&net, [(1, 1), (20, 2), (100, 3), (100, 3), (200, 3), (BALANCE, 4)]);
@@ -55,7 +49,7 @@ async fn each_member_of_a_bulk_gets_its_own_result_and_is_paid_once() {
 
 #[tokio::test]
 async fn every_member_of_a_bulk_that_cannot_be_taken_is_told_why() {
-    let net = network(ProtocolVersion::V3).await;
+    let net = Net::up(&settings(1)).await;
     let too_long = bulk(&net, (0..=Order::MAX_MEMBERS as u128).map(|at| (1, at)));
     assert_eq!(results(&net, &[hex_of(&too_long)]).await, ["too_large"; Order::MAX_MEMBERS + 1]);
     let forged = net.sign(5, bulk(&net, [(1, 1), (1, 2)]).order);
@@ -63,17 +57,11 @@ async fn every_member_of_a_bulk_that_cannot_be_taken_is_told_why() {
     let too_many = json!({ "transfers": vec![hex_of(&too_long); 16] });
     net.post(0, paths::TRANSFERS, too_many).await.assert_error(413, "too_large");
     assert_eq!(net.balance(0, 0).await, BALANCE);
-
-    let old = network(ProtocolVersion::FIRST).await;
-    assert_eq!(
-        results(&old, &[hex_of(&bulk(&old, [(1, 1), (1, 2)]))]).await,
-        ["needs_version3"; 2]
-    );
 }
 
 #[tokio::test]
 async fn a_joint_proof_gives_the_same_receipts_in_a_dozen_bytes_each() {
-    let net = network(ProtocolVersion::V3).await;
+    let net = Net::up(&settings(1)).await;
     let bulk = bulk(&net, (0..256).map(|at| (1, at)));
     let members: Vec<_> = bulk.order.members().map(Transfer::bare).collect();
     let plain = receipts(net.node(0).submit(&[&bulk]).await.unwrap(), &members).await;
@@ -92,7 +80,7 @@ async fn a_joint_proof_gives_the_same_receipts_in_a_dozen_bytes_each() {
 
 #[tokio::test]
 async fn a_bulk_of_one_gets_a_list_of_results_too() {
-    let net = network(ProtocolVersion::V3).await;
+    let net = Net::up(&settings(1)).await;
     let (receiver, amount) = (net.accounts.id(1), Amount(1));
     let action = Action::Bulk { receiver, amount, rest: Vec::new().into() };
     let answer = net.submit(0, &net.sign(0, Order { action, ..net.order(0, 1, 1, 1) })).await.ok();

@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
-use keyturn::localnet::Init;
 use keyturn_api::paths;
 use keyturn_chain::control::{Author, Change, Membership, Proposal, ProposalId, Request};
 use keyturn_chain::{Height, Transfer, ValidatorId};
-use keyturn_crypto::ProtocolVersion;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -150,7 +148,7 @@ async fn every_node_knows_of_a_payment_as_soon_as_one_has_given_its_receipt() {
 
 #[tokio::test]
 async fn a_node_calls_a_change_a_dead_end_only_on_the_present_state() {
-    let net = Net::up(&Init { protocol_version: Some(ProtocolVersion::V3), ..settings(4) }).await;
+    let net = Net::up(&settings(4)).await;
     let removal = Membership { remove: vec![ValidatorId(3)], ..Membership::default() };
     let proposal = Proposal::new(Change::Members(removal), Height(100_000), net.genesis.epochs());
     let control = net.author().sign(Request::Propose(proposal));

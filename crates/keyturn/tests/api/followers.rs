@@ -4,12 +4,12 @@ use std::process::Stdio;
 use std::time::Duration;
 use std::{env, fs};
 
-use keyturn::localnet::{Init, free_ports};
+use keyturn::localnet::free_ports;
 use keyturn::operator::{OperatorClient, Terms};
 use keyturn_api::paths;
 use keyturn_chain::ValidatorId;
 use keyturn_chain::control::{Change, Membership};
-use keyturn_crypto::{ProtocolVersion, Scheme};
+use keyturn_crypto::Scheme;
 use keyturn_node::{Config, Home};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -333,12 +333,11 @@ async fn a_standby_with_one_peer_serves_clients_and_raises_no_alert() {
     }
 }
 
-/// Without release 0.3, this build stands in.
+/// Without release 0.4.1, this build stands in.
 #[tokio::test]
 async fn a_follower_of_an_earlier_release_gives_no_state_once_its_peer_is_cut_off() {
-    let build = env::var("KEYTURN_RELEASE_0_3").unwrap_or(env!("CARGO_BIN_EXE_keyturn").into());
-    let mut net =
-        Net::stopped(&Init { protocol_version: Some(ProtocolVersion::V3), ..settings(4) });
+    let build = env::var("KEYTURN_RELEASE_0_4").unwrap_or(env!("CARGO_BIN_EXE_keyturn").into());
+    let mut net = Net::stopped(&settings(4));
     net.localnet.0 = net.localnet.clone().with_binary(build);
     net.localnet.up().await.unwrap();
     let follower = Extra::start(&net, peer(&net, 0), None).await.ready().await;

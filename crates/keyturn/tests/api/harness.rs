@@ -3,9 +3,10 @@
 use std::time::{Duration, Instant};
 
 use keyturn::localnet::{Init, Localnet, Owned};
+use keyturn::operator::Terms;
 use keyturn::test_accounts::TestAccounts;
 use keyturn_api::{ApiError, Progress, Receipts, paths};
-use keyturn_chain::control::{Author, Control};
+use keyturn_chain::control::{Author, Change, Control};
 use keyturn_chain::{
     Action, Amount, Genesis, Height, Order, Receipt, Reference, Schedule, Transfer, ValidatorId,
     encode,
@@ -48,7 +49,8 @@ pub fn settings(validators: usize) -> Init {
     }
 }
 
-/// One validator, on the last protocol version that forgets references.
+/// One validator, on the last protocol version that forgets references. Release 0.4.1 runs it until
+/// [`Net::upgrade`].
 pub fn version_4() -> Init {
     Init { protocol_version: Some(ProtocolVersion::V4), ..settings(1) }
 }
@@ -103,11 +105,16 @@ async fn results(
 impl Net {
     pub fn stopped(init: &Init) -> Self {
         let dir = Scratch::new();
-        let localnet = Localnet::init(dir.path(), init).unwrap();
+        let localnet = if init.protocol_version.is_none_or(ProtocolVersion::is_live) {
+            Localnet::init(dir.path(), init).unwrap().with_binary(env!("CARGO_BIN_EXE_keyturn"))
+        } else {
+            let release = std::env::var("KEYTURN_RELEASE_0_4").expect("see scripts/build-release");
+            Localnet::init_by(release.as_ref(), dir.path(), init).unwrap().with_binary(release)
+        };
         Self {
             genesis: localnet.genesis().unwrap(),
             accounts: TestAccounts::read(dir.path()).unwrap(),
-            localnet: Owned(localnet.with_binary(env!("CARGO_BIN_EXE_keyturn"))),
+            localnet: Owned(localnet),
             http: Client::builder().no_proxy().timeout(PATIENCE).build().unwrap(),
             description: OnceCell::new(),
             _dir: dir,
@@ -118,6 +125,18 @@ impl Net {
         let net = Self::stopped(init);
         net.localnet.up().await.unwrap();
         net
+    }
+
+    /// Raises the version to 6, and has this build take over.
+    pub async fn upgrade(&mut self) {
+        let raise = Change::Version(ProtocolVersion::OLDEST_LIVE);
+        self.reach(0, self.localnet.enact(raise, Terms::default()).await.unwrap() + 3).await;
+        self.localnet.stop(&self.localnet.all()).unwrap();
+        self.localnet.0.binary = env!("CARGO_BIN_EXE_keyturn").into();
+        self.localnet.up().await.unwrap();
+        // Neither the release's connections nor its description of the API hold any more.
+        self.http = Client::builder().no_proxy().timeout(PATIENCE).build().unwrap();
+        self.description = OnceCell::new();
     }
 
     pub fn node(&self, index: usize) -> Node {

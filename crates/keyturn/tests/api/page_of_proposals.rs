@@ -7,7 +7,7 @@ use keyturn::operator::Terms;
 use keyturn_api::paths;
 use keyturn_chain::control::{AccountStatus, Change, Parameter};
 use keyturn_chain::{AssetTerms, Height};
-use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
+use keyturn_crypto::{Scheme, Suite};
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
@@ -134,7 +134,7 @@ async fn the_page_says_that_a_proposal_unfreezes_accounts_and_where_it_lapses() 
 #[tokio::test]
 #[ignore = "needs Chromium"]
 async fn the_page_follows_a_candidate_and_does_not_chase_a_new_seat_that_is_ready() {
-    let net = Net::up(&Init { protocol_version: Some(ProtocolVersion::V5), ..settings(4) }).await;
+    let net = Net::up(&settings(4)).await;
     let change = Change::Keys(operator(&net, 3).replacement().await.unwrap());
     let far = Terms { at: Some(Height(100_000)), ..Terms::default() };
     let proposal = operator(&net, 0).propose(change, far).await.unwrap().proposal;

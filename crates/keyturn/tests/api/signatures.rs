@@ -5,15 +5,13 @@ use std::process::Command;
 use keyturn::localnet::Init;
 use keyturn_api::{Span, paths};
 use keyturn_chain::{Body, Order, Witnesses};
-use keyturn_crypto::ProtocolVersion;
 use serde_json::Value;
 
 use crate::harness::{Net, settings, until};
 
 #[tokio::test]
 async fn it_still_gives_receipts_and_statements_and_an_audit_says_what_is_missing() {
-    let (protocol_version, signature_blocks) = (Some(ProtocolVersion::V3), Some(1));
-    let init = Init { protocol_version, signature_blocks, window_blocks: Some(40), ..settings(1) };
+    let init = Init { signature_blocks: Some(1), window_blocks: Some(40), ..settings(1) };
     let net = Net::up(&init).await;
     let last_valid = net.height(0).await + 40;
     let transfer = net.sign(0, Order { last_valid, ..net.order(0, 1, 10, 1) });

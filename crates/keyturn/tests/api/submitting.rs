@@ -106,21 +106,24 @@ async fn a_settled_transfer_is_never_called_expired() {
 }
 
 #[tokio::test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 async fn every_attempt_at_a_payment_gets_its_receipt_after_the_hold_and_after_a_reuse() {
-    let net = Net::up(&Init { window_blocks: Some(40), ..version_4() }).await;
-    let attempt =
-        |amount, last_valid| net.sign(0, Order { last_valid, ..net.order(0, 1, amount, 1) });
+    let mut net = Net::up(&Init { window_blocks: Some(40), ..version_4() }).await;
+    let attempt = |net: &Net, amount, last_valid| {
+        net.sign(0, Order { last_valid, ..net.order(0, 1, amount, 1) })
+    };
     let start = net.height(0).await;
-    let attempts = [start + 40, start + 39, start].map(|last_valid| attempt(10, last_valid));
+    let attempts = [start + 40, start + 39, start].map(|last_valid| attempt(&net, 10, last_valid));
     let first = net.submit(0, &attempts[0]).await.ok();
     net.reach(0, Height(first["height"].as_u64().unwrap() + 42)).await;
+    net.upgrade().await;
     let resend_all = async || {
         for attempt in &attempts {
             assert_eq!(net.submit(0, attempt).await.ok(), first);
         }
     };
     resend_all().await;
-    let reuse = net.submit(0, &attempt(11, net.height(0).await + 40)).await.ok();
+    let reuse = net.submit(0, &attempt(&net, 11, net.height(0).await + 40)).await.ok();
     assert_eq!(reuse["amount"], "11");
     resend_all().await;
 }
@@ -210,8 +213,9 @@ fn height_of(answer: &Value) -> Height {
 }
 
 #[tokio::test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 async fn an_earlier_attempts_rejection_does_not_hide_that_the_payment_settled() {
-    let net = Net::up(&Init { window_blocks: Some(20), ..version_4() }).await;
+    let mut net = Net::up(&Init { window_blocks: Some(20), ..version_4() }).await;
     let order = net.order(0, 1, BALANCE + 5, 1);
     let (first, rejected) = list(&net, &order, 20).await;
     assert_eq!(rejected["outcome"], "rejected");
@@ -223,6 +227,7 @@ async fn an_earlier_attempts_rejection_does_not_hide_that_the_payment_settled() 
     let (_, settled) = list(&net, &order, 20).await;
     assert_eq!(settled["outcome"], "settled");
     net.reach(0, height_of(&settled) + 22).await;
+    net.upgrade().await;
     // It was valid at the rejection and not at the settlement, and no block lists it.
     let mut heights = [height_of(&rejected), height_of(&rejected).next()].into_iter();
     let last_valid = heights.find(|it| *it != first.order.last_valid).unwrap();
@@ -230,22 +235,25 @@ async fn an_earlier_attempts_rejection_does_not_hide_that_the_payment_settled() 
 }
 
 #[tokio::test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 async fn a_later_attempts_rejection_does_not_stand_in_for_a_pruned_receipt() {
     let init = Init { window_blocks: Some(40), body_blocks: Some(100), ..version_4() };
-    let net = Net::up(&init).await;
+    let mut net = Net::up(&init).await;
     let order = net.order(0, 1, BALANCE - 5, 1);
     let (paid, settled) = list(&net, &order, 40).await;
     prune(&net, height_of(&settled)).await;
     let (_, rejected) = list(&net, &order, 40).await;
     assert_eq!([&settled["outcome"], &rejected["outcome"]], ["settled", "rejected"]);
+    net.upgrade().await;
     net.submit(0, &paid).await.assert_error(410, "pruned");
     net.reach(0, height_of(&rejected) + 42).await;
     net.submit(0, &paid).await.assert_error(410, "pruned");
 }
 
 #[tokio::test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 async fn a_request_reads_few_bodies_in_vain_and_its_resend_gets_further() {
-    let net = Net::up(&Init { window_blocks: Some(20), ..version_4() }).await;
+    let mut net = Net::up(&Init { window_blocks: Some(20), ..version_4() }).await;
     let mut forged = Vec::new();
     for reference in 0..40 {
         list(&net, &net.order(0, 1, 1, reference), 20).await;
@@ -253,6 +261,7 @@ async fn a_request_reads_few_bodies_in_vain_and_its_resend_gets_further() {
         forged.push(hex_of(&net.sign(5, expired)));
     }
     net.reach(0, net.height(0).await + 22).await;
+    net.upgrade().await;
     for expected in [[32, 8], [40, 0]] {
         let answer = net.post(0, paths::TRANSFERS, json!({ "transfers": forged })).await.ok();
         let results = answer["results"].as_array().unwrap();
@@ -262,11 +271,14 @@ async fn a_request_reads_few_bodies_in_vain_and_its_resend_gets_further() {
 }
 
 #[tokio::test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 async fn a_node_that_has_pruned_a_transfer_says_so_and_does_not_guess() {
-    let net = Net::up(&Init { window_blocks: Some(40), body_blocks: Some(1), ..version_4() }).await;
+    let mut net =
+        Net::up(&Init { window_blocks: Some(40), body_blocks: Some(1), ..version_4() }).await;
     let last_valid = net.height(0).await + 40;
     let transfer = net.sign(0, Order { last_valid, ..net.order(0, 1, 10, 1) });
     let height = Height(net.submit(0, &transfer).await.ok()["height"].as_u64().unwrap());
+    net.upgrade().await;
     prune(&net, height).await;
     net.reach(0, net.height(0).await + 5).await;
     net.submit(0, &transfer).await.assert_error(410, "pruned");

@@ -6,13 +6,12 @@ use keyturn::commands::block_on;
 use keyturn::localnet::Init;
 use keyturn::operator::Terms;
 use keyturn_api::{ErrorCode, paths};
-use keyturn_chain::control::Change;
-use keyturn_crypto::{ProtocolVersion, Suite};
+use keyturn_crypto::Suite;
 use serde_json::{Value, json};
 
 use crate::operators::{activation, pass};
 use crate::relay::{Fault, Relay};
-use crate::support::{Sandbox, height, quick, until, version_4, wait_blocks};
+use crate::support::{Sandbox, at_version, height, quick, until, wait_blocks};
 
 const AUDIT: &str = "audit --genesis net/genesis.json";
 const DEPTHS: [&str; 4] = ["seals", "certificates", "transfers", "all"];
@@ -78,23 +77,28 @@ fn three_eras_pass_every_depth_from_the_node_and_from_an_export_made_in_parts() 
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn one_audit_passes_the_transfers_of_every_protocol_version() {
-    let sandbox = Sandbox::new();
-    let protocol_version = Some(ProtocolVersion::FIRST);
-    let net = sandbox.network(&Init { protocol_version, keep_certificates: true, ..quick(1) });
+    let sandbox = Sandbox::of_release();
+    let net = sandbox.network(&at_version(1, Init { keep_certificates: true, ..quick(1) }));
     let load = |options| {
         let load = format!("load --network net/network.json --rate 64 --seconds 1 {options}");
         sandbox.ok(&load)["settled"].as_u64().unwrap()
     };
-    let mut paid = load("");
+    let (mut paid, mut activations) = (load(""), Vec::new());
     sandbox.ok("localnet migrate --dir net --suite hybrid");
-    let upgrade = net.enact(Change::Version(ProtocolVersion::V3), Terms::default());
-    let activation = block_on(upgrade).unwrap();
-    paid += load("--bulk 16");
+    for version in 2..=7 {
+        if version == 7 {
+            sandbox.upgrade(&net);
+        }
+        activations.push(sandbox.raise(&net, version));
+        paid += load(if version > 2 { "--bulk 16" } else { "" });
+    }
     sandbox.ok(&format!("export --node {} --archive files", net.node(0).unwrap().url()));
     let report = sandbox.ok(&format!("{AUDIT} --archive files --depth all"));
     assert_eq!(report["transfers_checked"], paid);
-    assert_eq!(report["changes"][1]["height"], activation.0, "{report}");
+    let raises = report["changes"].as_array().unwrap()[1..].iter().map(|it| &it["height"]);
+    assert!(raises.eq(&activations), "{report}");
 }
 
 #[test]
@@ -271,9 +275,10 @@ fn an_export_waits_for_an_answer_that_keeps_coming() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn those_who_gave_a_change_its_turn_and_then_asked_to_cancel_are_among_its_approvers() {
-    let sandbox = Sandbox::new();
-    let net = sandbox.network(&version_4(quick(4)));
+    let sandbox = Sandbox::of_release();
+    let net = sandbox.network(&at_version(4, quick(4)));
     let at = (height(&net, 0) / 10 + 30) * 10;
     let id = pass(&sandbox, 1..3, &format!("--reweigh 0=2 --min-ready 0.75 --at {at}"));
     let seated = height(&net, 0);
@@ -281,6 +286,7 @@ fn those_who_gave_a_change_its_turn_and_then_asked_to_cancel_are_among_its_appro
     sandbox.ok(&format!("schedule cancel --home net/node1 --proposal {id}"));
     let last = activation(&sandbox, &net, &id) + 1;
     wait_blocks(&net, 0, 3);
+    sandbox.upgrade_commands();
     let audit = format!("{AUDIT} --node {} --depth transfers", net.node(0).unwrap().url());
     let change = sandbox.ok(&audit)["changes"][0].take();
     assert_eq!([&change["approved_weight"], &change["total_weight"]], [3, 4]);

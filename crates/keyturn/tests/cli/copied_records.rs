@@ -164,14 +164,6 @@ fn a_disk_that_cannot_tell_copies_is_refused_and_a_record_that_leaves_it_is_a_co
     await_held_back(&net, 0);
 }
 
-/// Release 0.3 opens every directory whose fence has the format of one on version 4.
-#[test]
-#[should_panic(expected = "release 0.3 would open it")]
-fn known_limit_a_directory_on_version_5_stops_release_0_3_before_it_rewrites_the_record() {
-    let [before, after] = [4, 5].map(fence_in);
-    assert!(before != after, "release 0.3 would open it");
-}
-
 #[test]
 fn a_directory_on_version_6_stops_earlier_releases_before_they_rewrite_the_record() {
     assert_eq!([5, 6].map(fence_in), [2, 3]);
@@ -196,6 +188,9 @@ const FENCE: &str = "sealed/999999999999.sealed";
 /// The format version of a data directory whose network was founded on this protocol `version`.
 fn fence_in(version: u16) -> u8 {
     let sandbox = Sandbox::new();
-    let data = sandbox.network(&crate::support::at_version(version, quick(1))).home(0).data_dir();
+    let (genesis, data) =
+        (sandbox.stopped_network(&quick(1)).genesis().unwrap(), sandbox.path("data"));
+    let version = keyturn_crypto::ProtocolVersion(version);
+    keyturn_store::ChainStore::open(&data, &keyturn_chain::Genesis { version, ..genesis }).unwrap();
     fs::read(data.join(FENCE)).unwrap()[12]
 }

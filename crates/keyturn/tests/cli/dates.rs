@@ -37,46 +37,14 @@ fn with_clock(sandbox: &Sandbox, offset: &str, words: &str) -> Value {
 }
 
 /// Starts a network whose genesis is `age` old, and returns once it commits.
-fn launch_late(sandbox: &Sandbox, age: &str, validators: usize, version: u16) -> Localnet {
+fn launch_late(sandbox: &Sandbox, age: &str, validators: usize) -> Localnet {
     let port = keyturn::localnet::free_ports(2 * validators as u16).unwrap();
     let init = format!("localnet init --dir net --validators {validators} --base-port {port}");
-    with_clock(
-        sandbox,
-        &format!("-{age}"),
-        &format!("{init} --accounts 10 --protocol-version {version}"),
-    );
+    with_clock(sandbox, &format!("-{age}"), &format!("{init} --accounts 10"));
     let net = Localnet::open(&sandbox.path("net")).unwrap().with_binary(BINARY);
     crate::support::start_until_voting(&net);
     crate::support::wait_blocks(&net, 0, 1);
     net
-}
-
-#[test]
-fn the_first_payment_after_a_late_launch_has_the_true_time() {
-    let sandbox = Sandbox::new();
-    let _net = launch_late(&sandbox, "3h", 4, 4);
-    let sent_ms = now_ms();
-    until("it is paid", || sandbox.run(PAY).0 == 0);
-    assert!(sandbox.ok(PAY)["time"].as_u64().unwrap() > sent_ms - 60_000);
-}
-
-#[test]
-fn a_payer_is_told_that_the_time_is_catching_up() {
-    let sandbox = Sandbox::new();
-    let _net = launch_late(&sandbox, "999d", 4, 4);
-    let error = &sandbox.run(PAY).1["error"];
-    assert_eq!(error["code"], "catching_up");
-    assert!(error["message"].as_str().unwrap().contains("the blocks' time is behind"), "{error}");
-}
-
-#[test]
-fn an_operator_is_told_that_the_time_is_catching_up() {
-    let sandbox = Sandbox::new();
-    let _net = launch_late(&sandbox, "400d", 1, 4);
-    until("the status says so", || {
-        let status = sandbox.command(BINARY).args(["status", "--home", "net/node0"]).output();
-        String::from_utf8_lossy(&status.unwrap().stdout).contains("Payments wait")
-    });
 }
 
 #[test]
@@ -91,9 +59,9 @@ fn a_payer_waits_for_the_first_commit_of_a_node_whose_newest_block_is_old() {
 }
 
 #[test]
-fn version_5_dates_the_first_payment_rightly_after_a_launch_that_is_years_late() {
+fn the_first_payment_has_the_true_time_after_a_launch_that_is_years_late() {
     let sandbox = Sandbox::new();
-    let _net = launch_late(&sandbox, "999d", 4, 5);
+    let _net = launch_late(&sandbox, "999d", 4);
     let sent_ms = now_ms();
     let time_ms = sandbox.ok(PAY)["time"].as_u64().unwrap();
     assert!((sent_ms..=now_ms()).contains(&time_ms));

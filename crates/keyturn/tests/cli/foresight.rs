@@ -1,7 +1,7 @@
 //! What operators are told of a proposal that cannot end well, before it is too late.
 
 use keyturn::commands::block_on;
-use keyturn::localnet::{Init, Localnet};
+use keyturn::localnet::Localnet;
 use keyturn_chain::control::{Author, Change, Membership, Proposal, Request};
 use keyturn_chain::{Epochs, ValidatorId};
 use keyturn_crypto::Signer;
@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use crate::operators::{activation, api, confirming_all, get, homes, pass};
 use crate::relay::{Fault, Relay};
-use crate::support::{Sandbox, before_version_4, height, quick, until};
+use crate::support::{Sandbox, height, quick, until};
 
 /// Submits a request of validator 0 to its node, with none of the command line's checks.
 fn submit(net: &Localnet, request: Request) -> keyturn::failure::Result<()> {
@@ -25,17 +25,9 @@ fn submit(net: &Localnet, request: Request) -> keyturn::failure::Result<()> {
 
 #[test]
 fn a_change_of_members_that_would_be_the_last_is_refused_with_the_step_that_avoids_it() {
-    avoids_a_dead_end(&before_version_4(quick(4)), ["never change again", "--reweigh"]);
-}
-
-#[test]
-fn from_version_4_the_chain_refuses_that_change_and_names_the_step() {
-    avoids_a_dead_end(&quick(4), ["total weight to under 4", "raise a weight"]);
-}
-
-fn avoids_a_dead_end(init: &Init, [cause, step]: [&str; 2]) {
+    let [cause, step] = ["total weight to under 4", "raise a weight"];
     let sandbox = Sandbox::new();
-    let net = sandbox.network(init);
+    let net = sandbox.network(&quick(4));
     let refusal = sandbox.fails("refused", "schedule propose --home net/node0 --remove 3");
     assert!(refusal.contains(cause) && refusal.contains(step), "{refusal}");
     let removal = Membership { remove: vec![ValidatorId(3)], ..Membership::default() };

@@ -3,8 +3,7 @@
 use std::fs;
 
 use keyturn::commands::block_on;
-use keyturn::localnet::{Init, free_ports};
-use keyturn_crypto::{ProtocolVersion, Rule};
+use keyturn::localnet::free_ports;
 use rustix::process::Signal;
 
 use crate::operators::{Traffic, api};
@@ -16,9 +15,11 @@ fn kill(node: &Twin) {
     until("it has ended", || !node.process.is_running().unwrap());
 }
 
-fn outlasts_every_kill(version: ProtocolVersion) {
+#[test]
+#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
+fn it_needs_no_operator_after_any_kill_and_only_its_signers_start_takes_a_claim() {
     let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
-    let net = sandbox.stopped_network(&Init { protocol_version: Some(version), ..quick(4) });
+    let net = sandbox.stopped_network(&quick(4));
     let (module, environment) = new_token(&sandbox);
     let with_token = |words: &str| {
         let mut command = sandbox.keyturn(words);
@@ -42,14 +43,12 @@ fn outlasts_every_kill(version: ProtocolVersion) {
     let settled = || {
         let mut found = None;
         until("one votes and one stands by", || {
-            found =
-                [[0, 1], [1, 0]].into_iter().find_map(|pair| {
-                    let [active, standby] = pair.map(|index| &nodes[index]);
-                    let status = active.status().filter(|it| it.voting && !it.record_lost)?;
-                    let is_seated = status.seat.as_ref().is_some_and(|seat| seat.own);
-                    (standby.status()?.standby && is_seated == version.has(Rule::Seats))
-                        .then_some((active, standby, status.seat))
-                });
+            found = [[0, 1], [1, 0]].into_iter().find_map(|pair| {
+                let [active, standby] = pair.map(|index| &nodes[index]);
+                let status = active.status().filter(|it| it.voting && !it.record_lost)?;
+                let is_seated = status.seat.as_ref().is_some_and(|seat| seat.own);
+                (standby.status()?.standby && is_seated).then_some((active, standby, status.seat))
+            });
             found.is_some()
         });
         wait_blocks(&net, 1, 5);
@@ -68,7 +67,7 @@ fn outlasts_every_kill(version: ProtocolVersion) {
     until("neither votes", || !nodes.iter().any(|node| node.is(true)));
     let signer = start_signer();
     wait_blocks(&net, 1, 5);
-    assert_eq!(settled().2 != first_seat, version.has(Rule::Seats), "each start has its own id");
+    assert_ne!(settled().2, first_seat, "each start has its own id");
 
     drop(signer);
     nodes.iter().for_each(kill);
@@ -84,16 +83,4 @@ fn outlasts_every_kill(version: ProtocolVersion) {
         let log = fs::read_to_string(log).unwrap();
         assert!(!log.contains("conflict"), "{log}");
     }
-}
-
-#[test]
-#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
-fn on_version_4_it_needs_no_operator_after_any_kill() {
-    outlasts_every_kill(ProtocolVersion::V4);
-}
-
-#[test]
-#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
-fn on_version_5_it_needs_no_operator_after_any_kill_and_only_its_signers_start_takes_a_claim() {
-    outlasts_every_kill(ProtocolVersion::usual());
 }

@@ -8,9 +8,7 @@ use keyturn_store::KnownKeys;
 
 use crate::history::{new_home, start_home, status, stop_home};
 use crate::operators::pass;
-use crate::support::{
-    Sandbox, height, quick, reason, resume, start_until_voting, until, version_4, wait_blocks,
-};
+use crate::support::{Sandbox, height, quick, reason, start_until_voting, until, wait_blocks};
 
 const OLD: &str = "net/node3";
 const NEW: &str = "new";
@@ -18,15 +16,15 @@ const REPLACE: &str = "--replace-keys keys.json --min-ready 1";
 
 /// The home `maker` has made keys for validator 3, whose node still votes with its old ones.
 fn with_new_keys(sandbox: &Sandbox, maker: &str) -> Localnet {
-    let net = sandbox.network(&version_4(quick(4)));
+    let net = sandbox.network(&quick(4));
     let peers = Vec::from_iter(net.network.validators[..3].iter().map(|it| it.p2p.clone()));
     new_home(sandbox, "new", &peers, "");
     let path = sandbox.path("new/config.toml");
     fs::write(&path, format!("validator = 3\n{}", fs::read_to_string(&path).unwrap())).unwrap();
     let node = &net.network.validators[0].api;
     sandbox.ok(&format!("key replace --home {maker} --node {node} --out keys.json"));
-    let list = KnownKeys::beside(&net.home(3).data_dir());
-    until("it has listed its own keys", || !list.read().is_empty());
+    let node = net.node(3).unwrap();
+    until("it has its seat", || status(&node).and_then(|it| it.seat).is_some_and(|it| it.own));
     net
 }
 
@@ -54,7 +52,7 @@ fn import_a_key_that_another_machine_reports(has_list: bool) {
     net.stop(&[3]).unwrap();
     import(&sandbox, NEW, OLD);
     if !has_list {
-        fs::remove_file(KnownKeys::beside(&net.home(3).data_dir()).0).unwrap();
+        _ = fs::remove_file(KnownKeys::beside(&net.home(3).data_dir()).0);
     }
     start_until_voting(&net);
     wait_blocks(&net, 3, 30);
@@ -72,8 +70,7 @@ fn a_record_does_not_vouch_for_a_replacement_that_it_made_and_another_machine_us
 }
 
 #[test]
-#[should_panic(expected = "the old machine votes")]
-fn known_limit_a_record_does_not_vouch_for_a_key_that_has_voted_here_and_then_elsewhere() {
+fn a_record_does_not_vouch_for_a_key_that_has_voted_here_and_then_elsewhere() {
     let sandbox = Sandbox::new();
     let net = with_new_keys(&sandbox, OLD);
     activate(&sandbox, &net, REPLACE);
@@ -129,7 +126,7 @@ fn take_the_seat_with_imported_keys(has_list: bool) {
     import(&sandbox, NEW, OLD);
     // Earlier releases kept no list.
     if !has_list {
-        fs::remove_file(KnownKeys::beside(&net.home(3).data_dir()).0).unwrap();
+        _ = fs::remove_file(KnownKeys::beside(&net.home(3).data_dir()).0);
     }
     net.start(&[3]).unwrap();
     activate(&sandbox, &net, REPLACE);
@@ -139,59 +136,27 @@ fn take_the_seat_with_imported_keys(has_list: bool) {
 }
 
 #[test]
-fn a_node_lists_a_key_that_its_validator_has_registered_though_no_report_is_due() {
+fn a_lone_validator_with_no_list_of_keys_that_restarts_after_its_replacement_has_locked_in_goes_on()
+{
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&version_4(quick(1)));
-    let list = KnownKeys::beside(&net.home(0).data_dir());
-    until("it has listed its own key", || !list.read().is_empty());
-    let before = fs::read(&list.0).unwrap();
-    sandbox.ok("key register --home net/node0 --scheme ml-dsa-65");
-    let registered = list.read().pop().unwrap();
-    net.down().unwrap();
-    fs::write(&list.0, before).unwrap();
-    assert!(!list.read().contains(&registered));
-    start_until_voting(&net);
-    until("it lists that too", || list.read().contains(&registered));
-}
-
-#[test]
-fn a_node_that_waits_for_a_late_key_lists_the_one_that_it_has() {
-    let sandbox = Sandbox::new();
-    let net = sandbox.network(&version_4(quick(4)));
-    sandbox.ok("key register --scheme ml-dsa-65 --home net/node0 net/node1 net/node2");
-    activate(&sandbox, &net, "--suite hybrid --min-ready 0.7");
-    until("it lacks a key", || reason(&net, 3).is_some_and(|why| why.contains("no registered")));
-    wait_blocks(&net, 3, 3);
-    net.stop(&[3]).unwrap();
-    let list = KnownKeys::beside(&net.home(3).data_dir());
-    fs::write(&list.0, "").unwrap();
-    net.start(&[3]).unwrap();
-    until("it lists its key", || !list.read().is_empty());
-}
-
-#[test]
-#[should_panic(expected = "it needs its operator")]
-fn known_limit_a_lone_validator_that_is_upgraded_after_its_replacement_has_locked_in_goes_on() {
-    let sandbox = Sandbox::new();
-    let net = sandbox.network(&Init { epoch_blocks: Some(400), ..version_4(quick(1)) });
+    let net = sandbox.network(&Init { epoch_blocks: Some(400), ..quick(1) });
     sandbox.ok("key replace --home net/node0 --out keys.json");
     pass(&sandbox, 0..1, "--replace-keys keys.json");
     let log = net.process(0).log;
     until("it has locked in", || fs::read_to_string(&log).unwrap().contains("locked in"));
     let activation = height(&net, 0).next_multiple_of(400);
     net.down().unwrap();
-    // Earlier releases kept no list.
-    fs::remove_file(KnownKeys::beside(&net.home(0).data_dir()).0).unwrap();
+    assert!(!KnownKeys::beside(&net.home(0).data_dir()).0.exists());
     start_until_voting(&net);
     let is_held_back = || reason(&net, 0).is_some_and(|why| why.starts_with("held back"));
     until("the handover is over", || is_held_back() || height(&net, 0) > activation);
     assert!(!is_held_back(), "it needs its operator");
 }
 
-/// Whether a lone validator is held back once the keys that `key replace` made in its home take effect.
-fn replacement_needs_a_resume(version: keyturn_crypto::ProtocolVersion) -> bool {
+#[test]
+fn a_lone_validator_replaces_its_keys_with_no_resume() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&Init { protocol_version: Some(version), ..quick(1) });
+    let net = sandbox.network(&quick(1));
     sandbox.ok("key replace --home net/node0 --out keys.json");
     pass(&sandbox, 0..1, "--replace-keys keys.json");
     let node = net.node(0).unwrap();
@@ -199,19 +164,11 @@ fn replacement_needs_a_resume(version: keyturn_crypto::ProtocolVersion) -> bool 
     let is_held_back = || reason(&net, 0).is_some_and(|why| why.starts_with("held back"));
     let handover = height(&net, 0);
     until("it decides", || is_held_back() || height(&net, 0) > handover);
-    let was_held_back = is_held_back();
-    sandbox.ok(&resume(&net, 0));
+    assert!(!is_held_back());
     wait_blocks(&net, 0, 5);
     // From then on, a power cut needs no operator.
     net.kill(&[0]).unwrap();
     start_until_voting(&net);
-    was_held_back
-}
-
-#[test]
-fn a_lone_validator_replaces_its_keys_with_no_resume() {
-    use keyturn_crypto::ProtocolVersion as Version;
-    assert_eq!([Version::V4, Version::V5].map(replacement_needs_a_resume), [false, false]);
 }
 
 #[test]

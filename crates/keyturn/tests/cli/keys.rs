@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 
 use keyturn::localnet::{Init, Localnet};
 use keyturn_chain::AccountId;
-use keyturn_crypto::{Keys, ProtocolVersion, PublicKey, Scheme};
+use keyturn_crypto::{Keys, PublicKey, Scheme};
 use serde_json::{Value, json};
 
 use crate::operators::{api, get};
@@ -127,9 +127,9 @@ fn an_unusable_passphrase_is_refused_and_no_key_is_written_in_the_clear() {
 }
 
 #[test]
-fn no_money_is_sent_to_a_blank_key_even_where_the_chain_would_take_it() {
+fn no_money_is_sent_to_a_blank_key() {
     let sandbox = Sandbox::new();
-    sandbox.network(&Init { protocol_version: Some(ProtocolVersion::FIRST), ..quick(1) });
+    sandbox.network(&quick(1));
     let keys = Keys::from(PublicKey { scheme: Scheme::ML_DSA_65, bytes: vec![0; 1952] });
     let file =
         json!({"kind": "keyturn-account", "format": 1, "id": AccountId::of(&keys), "keys": keys});
@@ -161,15 +161,11 @@ fn a_late_key_that_the_pending_proposal_erases_is_no_success() {
 }
 
 #[test]
-fn a_registration_is_no_success_if_a_lost_key_takes_force_all_the_same() {
-    for (version, status) in [(5, 1), (6, 0)] {
-        let sandbox = Sandbox::new();
-        let init = Init { epoch_blocks: Some(300), ..quick(1) };
-        let net = sandbox.network(&crate::support::at_version(version, init));
-        sandbox.ok("key rotate --home net/node0 --scheme ed25519");
-        until("the cut-off", || !get(&net, 0, "/v1/schedule")["candidate"].is_null());
-        fs::remove_file(sandbox.path("net/node0/keys/ed25519.1.key")).unwrap();
-        let (found, said) = sandbox.run("key register --home net/node0 --scheme ed25519");
-        assert_eq!(found, status, "{said}");
-    }
+fn a_key_that_is_lost_after_the_cut_off_is_registered_anew() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { epoch_blocks: Some(300), ..quick(1) });
+    sandbox.ok("key rotate --home net/node0 --scheme ed25519");
+    until("the cut-off", || !get(&net, 0, "/v1/schedule")["candidate"].is_null());
+    fs::remove_file(sandbox.path("net/node0/keys/ed25519.1.key")).unwrap();
+    sandbox.ok("key register --home net/node0 --scheme ed25519");
 }

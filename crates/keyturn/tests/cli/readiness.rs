@@ -13,7 +13,7 @@ use rustix::process::Signal;
 use crate::acceptance::{of_version_5, postponed_because};
 use crate::operators::{activation, api, confirming, get, homes, pass, postponed};
 use crate::signer::{Signer, move_key, operating, succeed};
-use crate::support::{BINARY, Sandbox, height, quick, reason, until, version_4, wait_blocks};
+use crate::support::{BINARY, Sandbox, height, quick, reason, until, wait_blocks};
 
 fn anchor(net: &Localnet, index: usize) -> AnchorFile {
     AnchorFile::new(net.home(index).dir(), net.genesis().unwrap().hash())
@@ -81,16 +81,16 @@ fn nodes_that_cannot_write_their_anchors_postpone_a_rotation_until_they_can() {
 }
 
 #[test]
-fn nodes_that_cannot_write_their_anchors_pass_a_handover_and_write_them_later() {
+fn a_node_that_cannot_write_its_anchor_passes_a_handover_and_writes_it_later() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&version_4(quick(4)));
-    let locks = [2, 3].map(|index| block_anchor(&net, index));
+    let net = sandbox.network(&quick(4));
+    let lock = block_anchor(&net, 2);
     sandbox.ok("key rotate --home net/node0 --scheme ed25519 --wait");
     let goal = height(&net, 0) + 5;
-    until("they go on", || height(&net, 2) >= goal && height(&net, 3) >= goal);
+    until("it goes on", || height(&net, 2) >= goal);
 
     assert_eq!(anchor(&net, 2).read().unwrap(), None);
-    locks.into_iter().for_each(|lock| fs::remove_dir(lock).unwrap());
+    fs::remove_dir(lock).unwrap();
     until("it writes its anchor", || anchor(&net, 2).read().unwrap().is_some());
 }
 
@@ -339,41 +339,6 @@ fn a_needed_new_seat_that_reaches_only_one_validator_postpones_the_change_until_
     sandbox.ok(&format!("key replace --home spare --out request.json --node {}", api(&net, 0)));
     let id = pass(&sandbox, 0..3, "--replace-keys request.json");
     postponed_because(&net, "weight 2 of the new committee accepted");
-    let log = || fs::read_to_string(sandbox.path("spare.log")).unwrap();
-    until("it says why", || log().contains("add their addresses to `peers` lacking=[1]"));
-    wait_blocks(&net, 0, 2 * net.genesis().unwrap().epoch_blocks);
-
-    let spare = Home::new(sandbox.path("spare"));
-    let peers = net.home(2).config().unwrap().peers;
-    spare.write_config(&Config { peers, ..spare.config().unwrap() }).unwrap();
-    activation(&sandbox, &net, &id);
-    wait_blocks(&net, 0, 5);
-}
-
-#[test]
-fn before_version_5_a_copied_home_that_the_next_committee_needs_postpones_the_change() {
-    let sandbox = Sandbox::new();
-    let net = sandbox.network(&crate::support::version_4(quick(3)));
-    sandbox.ok("key replace --home net/node2 --out request.json");
-    copy(&sandbox, "net/node2/keys/ed25519.1.key", "spare/keys/ed25519.1.key");
-    fs::remove_file(sandbox.path("net/node2/keys/ed25519.1.key")).unwrap();
-    let _spare = start_spare(&sandbox, &net);
-    pass(&sandbox, 0..3, "--replace-keys request.json");
-    let log = || fs::read_to_string(sandbox.path("spare.log")).unwrap();
-    until("it says why", || log().contains("does not report ready"));
-    postponed(&sandbox, &net, 2);
-    wait_blocks(&net, 0, 2 * net.genesis().unwrap().epoch_blocks);
-}
-
-#[test]
-fn before_version_5_a_needed_new_seat_that_reaches_only_one_validator_postpones_the_change() {
-    let sandbox = Sandbox::new();
-    let net = sandbox.network(&crate::support::version_4(quick(3)));
-    net.home(2).write_config(&Config { discover: false, ..net.home(2).config().unwrap() }).unwrap();
-    let _spare = start_spare(&sandbox, &net);
-    sandbox.ok(&format!("key replace --home spare --out request.json --node {}", api(&net, 0)));
-    let id = pass(&sandbox, 0..3, "--replace-keys request.json");
-    postponed(&sandbox, &net, 2);
     let log = || fs::read_to_string(sandbox.path("spare.log")).unwrap();
     until("it says why", || log().contains("add their addresses to `peers` lacking=[1]"));
     wait_blocks(&net, 0, 2 * net.genesis().unwrap().epoch_blocks);

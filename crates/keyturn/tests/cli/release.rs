@@ -43,8 +43,8 @@ impl Sandbox {
         activation(self, net, &id)
     }
 
-    /// Raises the version to 6 if it is lower. This build then runs all nodes and commands.
-    pub fn upgrade(&self, net: &Localnet) -> Localnet {
+    /// Raises the version to 6 if it is lower, and waits until every validator has claimed its seat.
+    pub fn raise_to_live(&self, net: &Localnet) {
         let mut version = None;
         until("a node tells the version", || {
             version = get(net, 0, "/v1/schedule")["version"].as_u64();
@@ -57,6 +57,11 @@ impl Sandbox {
                 statuses.all(|it| it["seat"]["own"] == true && it["height"].as_u64() > Some(first))
             });
         }
+    }
+
+    /// Raises the version to 6 if it is lower. This build then runs all nodes and commands.
+    pub fn upgrade(&self, net: &Localnet) -> Localnet {
+        self.raise_to_live(net);
         self.upgrade_commands();
         let new = net.clone().with_binary(BINARY);
         new.stop(&new.all()).unwrap();

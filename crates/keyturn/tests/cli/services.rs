@@ -85,10 +85,10 @@ fn no_unit_gives_up_on_its_service() {
 }
 
 #[test]
-#[ignore = "needs release 0.3, in KEYTURN_RELEASE_0_3"]
-fn a_signer_and_its_node_are_upgraded_from_release_0_3_in_either_order() {
-    let old = std::env::var("KEYTURN_RELEASE_0_3").unwrap();
-    for between in [[BINARY, &old], [&old, BINARY]] {
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
+fn a_signer_and_its_node_are_upgraded_from_release_0_4_in_either_order() {
+    let old = crate::release::release();
+    for between in [[BINARY, old], [old, BINARY]] {
         let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
         let run = |build: &str, words: &str| {
             let mut command = sandbox.command(build);
@@ -96,15 +96,15 @@ fn a_signer_and_its_node_are_upgraded_from_release_0_3_in_either_order() {
             command
         };
         let init = "localnet init --dir net --validators 1 --accounts 9 --block-ms 100 --base-port";
-        succeed(run(&old, &format!("{init} {}", free_ports(2).unwrap())));
-        succeed(run(&old, &format!("signer init --dir signer --address 127.0.0.1:{port}")));
-        for [signers, nodes] in [[&*old, &old], between, [BINARY, BINARY]] {
+        succeed(run(old, &format!("{init} {}", free_ports(2).unwrap())));
+        succeed(run(old, &format!("signer init --dir signer --address 127.0.0.1:{port}")));
+        for [signers, nodes] in [[old, old], between, [BINARY, BINARY]] {
             let _signer = Signer::start(&sandbox, run(signers, "signer --dir signer"), port);
             if sandbox.path("net/node0/keys").exists() {
                 fs::rename(sandbox.path("net/node0/keys"), sandbox.path("old")).unwrap();
                 fs::copy(sandbox.path("signer/node.json"), sandbox.path("net/node0/signer.json"))
                     .unwrap();
-                succeed(run(&old, "key import --home net/node0 old/ed25519.0.key"));
+                succeed(run(old, "key import --home net/node0 old/ed25519.0.key"));
             }
             let net = Localnet::open(&sandbox.path("net")).unwrap().with_binary(nodes);
             block_on(net.up()).unwrap();
@@ -113,36 +113,4 @@ fn a_signer_and_its_node_are_upgraded_from_release_0_3_in_either_order() {
             net.kill(&[0]).unwrap();
         }
     }
-}
-
-#[test]
-#[ignore = "needs release 0.3, in KEYTURN_RELEASE_0_3"]
-fn a_raise_to_version_5_waits_until_a_signer_of_release_0_3_is_upgraded() {
-    let old = std::env::var("KEYTURN_RELEASE_0_3").unwrap();
-    let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
-    let protocol_version = Some(keyturn_crypto::ProtocolVersion::V4);
-    let net = sandbox.stopped_network(&keyturn::localnet::Init { protocol_version, ..quick(1) });
-    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
-    let mut old_signer = sandbox.command(&old);
-    old_signer.args(["signer", "--dir", "signer"]);
-    let old_signer = Signer::start(&sandbox, old_signer, port);
-    crate::signer::move_key(&sandbox);
-    block_on(net.up()).unwrap();
-    let propose = "schedule propose --home net/node0 --protocol-version 5";
-    let proposed = crate::signer::operating(&sandbox, propose).output().unwrap().stdout;
-    let proposed: serde_json::Value = serde_json::from_slice(&proposed).unwrap();
-    let proposal = proposed["proposal"].as_str().unwrap_or_else(|| panic!("{proposed}"));
-    let approve = format!("schedule approve --home net/node0 --proposal {proposal}");
-    succeed(crate::signer::operating(&sandbox, &approve));
-    let log = || fs::read_to_string(net.process(0).log).unwrap();
-    until("its report is due", || log().contains("needs a newer signer"));
-    wait_blocks(&net, 0, 2 * net.home(0).genesis().unwrap().epoch_blocks);
-    let status = || crate::history::status(&net.node(0).unwrap());
-    assert_eq!(status().unwrap().committee, 0);
-
-    drop(old_signer);
-    let _signer = Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
-    until("it holds its seat", || status().and_then(|it| it.seat).is_some_and(|seat| seat.own));
-    let node = &net.network.validators[0].api;
-    sandbox.ok(&format!("schedule wait --node {node} --proposal {proposal}"));
 }

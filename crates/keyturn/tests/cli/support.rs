@@ -82,9 +82,11 @@ impl Sandbox {
         net
     }
 
+    /// Release 0.4.1 makes and runs one whose protocol version this build does not.
     pub fn stopped_network(&self, init: &Init) -> Localnet {
         let dir = self.path("net");
-        if self.runs_release.load(Ordering::Relaxed) {
+        let is_old = init.protocol_version.is_some_and(|it| !it.is_live());
+        if is_old || self.runs_release.load(Ordering::Relaxed) {
             return Localnet::init_by(release().as_ref(), &dir, init)
                 .unwrap()
                 .with_binary(release());

@@ -335,7 +335,7 @@ fn a_stale_pin_never_locks_the_token() {
 fn a_wallet_in_a_token_gets_its_new_keys_there() {
     use crate::operators::{activation, pass};
     let sandbox = Sandbox::new();
-    let (net, token) = (sandbox.network(&crate::paying::version_3(1)), Token::new(&sandbox));
+    let (net, token) = (sandbox.network(&crate::paying::short_window(1)), Token::new(&sandbox));
     token.make("account new bank --suite classical");
     sandbox.ok("account open bank --from test:0 --amount 100");
     token.ok("account rekey bank --without-backup --suite classical");

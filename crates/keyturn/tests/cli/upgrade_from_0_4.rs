@@ -1,21 +1,23 @@
-//! A network of release 0.4.1 that upgrades node by node under load.
+//! A network of release 0.4.1 that upgrades node by node under load, and then raises its protocol version.
 
-use std::{env, thread};
+use std::thread;
 
 use keyturn::commands::block_on;
 use keyturn::load::{Load, Monitor, Plan};
 use keyturn::localnet::Localnet;
 
 use crate::hostile::metric;
+use crate::operators::get;
+use crate::release::release;
 use crate::support::{BINARY, DEADLINE, Sandbox, until, wait_blocks};
 use crate::version_4::{assert_audits_count, assert_each_row_settled_once};
 
 #[test]
 #[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
-fn release_0_4_upgrades_node_by_node_under_load_and_a_node_can_go_back() {
-    let (sandbox, release) = (Sandbox::new(), env::var("KEYTURN_RELEASE_0_4").unwrap());
+fn release_0_4_upgrades_node_by_node_under_load_and_a_node_can_go_back_until_version_7() {
+    let (sandbox, release) = (Sandbox::new(), release());
     let words = "localnet up --dir net --accounts 100 --block-ms 100".split(' ');
-    let output = sandbox.command(&release).args(words).output().unwrap();
+    let output = sandbox.command(release).args(words).output().unwrap();
     assert!(output.status.success(), "{output:?}");
     let old = Localnet::open(&sandbox.path("net")).unwrap().with_binary(release);
     let new = old.clone().with_binary(BINARY);
@@ -26,7 +28,11 @@ fn release_0_4_upgrades_node_by_node_under_load_and_a_node_can_go_back() {
     let monitor = Monitor::default();
     let outcome = thread::scope(|scope| {
         let load = scope.spawn(|| block_on(load.run(&monitor)).unwrap());
-        let changes = scope.spawn(|| change_releases(&old, &new)).join();
+        let changes = scope.spawn(|| {
+            change_releases(&old, &new);
+            raise_and_shut_out(&sandbox, &old, &new);
+        });
+        let changes = changes.join();
         monitor.stop();
         changes.unwrap();
         load.join().unwrap()
@@ -55,4 +61,20 @@ fn change_releases(old: &Localnet, new: &Localnet) {
             assert_eq!(metric(new, node, "keyturn_p2p_refused_links_total"), 0, "node {node}");
         }
     }
+}
+
+/// Once the version is 7, the release refuses a home, and leaves its signing record as it is.
+fn raise_and_shut_out(sandbox: &Sandbox, old: &Localnet, new: &Localnet) {
+    let first = sandbox.raise(new, 7);
+    until("it has the version", || get(new, 3, "/v1/status")["height"].as_u64() > Some(first));
+    new.stop(&[3]).unwrap();
+    let record = || std::fs::read(new.home(3).data_dir().join("signing.record")).unwrap();
+    let before = record();
+    let refusal = old.start(&[3]).and_then(|_| block_on(old.wait_until_voting(&[3]))).unwrap_err();
+    assert!(format!("{refusal:#}").contains("format version 4 is unknown"), "{refusal:#}");
+    assert!(record() == before);
+    block_on(new.up()).unwrap();
+    new.kill(&[2]).unwrap();
+    wait_blocks(new, 3, 10);
+    block_on(new.up()).unwrap();
 }

@@ -1,4 +1,5 @@
-//! A network that upgrades node by node, and raises its protocol version to 4 under load and kills.
+//! A network of protocol version 3 that reaches this release by way of 0.4.1, and then upgrades node by
+//! node and raises its version to 7 under load and kills.
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,9 +10,10 @@ use keyturn::load::{Load, Monitor, Outcome, Plan};
 use keyturn::localnet::Localnet;
 
 use crate::operators::{api, get, pass};
+use crate::release::release;
 use crate::support::{BINARY, DEADLINE, Sandbox, height, until, wait_blocks};
 
-/// Names the `keyturn` of release 0.3. Without it, this build stands in for that.
+/// Names the `keyturn` of release 0.3. Without it, release 0.4.1 stands in for that.
 const OLD_BUILD: &str = "KEYTURN_RELEASE_0_3";
 const BALANCE: i128 = 1_000_000_000;
 
@@ -20,20 +22,22 @@ pub fn invoice(wallet: &str, number: u64) -> String {
 }
 
 pub fn run_old(sandbox: &Sandbox, words: &str) {
-    let mut command = sandbox.command(&env::var(OLD_BUILD).unwrap_or_else(|_| BINARY.to_owned()));
+    let mut command =
+        sandbox.command(&env::var(OLD_BUILD).unwrap_or_else(|_| release().to_owned()));
     let output = command.env("KEYTURN_NETWORK", "net/network.json").args(words.split_whitespace());
     let output = output.output().unwrap();
     assert!(output.status.success(), "{words}: {output:?}");
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn an_upgrade_with_kills_at_the_activation_loses_and_doubles_nothing() {
     assert!((0..5).any(|_| checked_upgrade()), "no kill came just before the activation");
 }
 
 /// Says whether the kills came in time. A busy machine can miss two blocks.
 fn checked_upgrade() -> bool {
-    let sandbox = Sandbox::new();
+    let sandbox = Sandbox::of_release();
     let old = |words: &str| run_old(&sandbox, words);
     old(
         "localnet up --dir net --protocol-version 3 --accounts 101 --block-ms 100 --window-blocks 100",
@@ -46,8 +50,8 @@ fn checked_upgrade() -> bool {
     assert!(sandbox.command("cp").args(["-a", "bank", "backup"]).status().unwrap().success());
     old(&invoice("bank", 1));
 
-    let net = Localnet::open(&sandbox.path("net")).unwrap().with_binary(BINARY);
-    let (was_in_time, outcome, invoices) = upgrade_under_load(&sandbox, &net, 4);
+    let net = by_way_of_the_release(&sandbox);
+    let (was_in_time, outcome, invoices) = upgrade_under_load(&sandbox, &net, 7);
 
     wait_blocks(&net, 0, 105);
     for number in 0..invoices {
@@ -58,6 +62,17 @@ fn checked_upgrade() -> bool {
     assert_audits_count(&sandbox, &net, outcome.summary.offered + invoices + 2);
     eprintln!("{invoices} invoices, and {:?}", outcome.summary);
     was_in_time
+}
+
+/// Moves the sandbox's network to release 0.4.1, which raises its version to 6 and still runs its nodes.
+/// Returns it as this build would run it.
+pub fn by_way_of_the_release(sandbox: &Sandbox) -> Localnet {
+    let net = Localnet::open(&sandbox.path("net")).unwrap().with_binary(release());
+    net.stop(&net.all()).unwrap();
+    block_on(net.up()).unwrap();
+    sandbox.raise_to_live(&net);
+    sandbox.upgrade_commands();
+    net.with_binary(BINARY)
 }
 
 pub fn assert_audits_count(sandbox: &Sandbox, net: &Localnet, transfers: u64) {

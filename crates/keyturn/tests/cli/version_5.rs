@@ -1,34 +1,34 @@
-//! A network of release 0.3 that upgrades node by node, and raises its protocol version to 5 under
-//! load and kills.
+//! A network of release 0.3 with wallets and drafts, which reaches this release by way of 0.4.1 and then
+//! raises its protocol version to 7 under load and kills.
 
 use std::fs;
 
-use keyturn::localnet::Localnet;
 use keyturn_api::ErrorCode;
 use keyturn_crypto::Hash;
 use serde_json::Value;
 
 use crate::operators::api;
 use crate::relay::{Fault, HISTORY, Relay};
-use crate::support::{BINARY, Sandbox, wait_blocks};
+use crate::support::{Sandbox, wait_blocks};
 use crate::version_4::{
-    assert_audits_count, assert_each_row_settled_once, invoice, run_old, upgrade_under_load,
+    assert_audits_count, assert_each_row_settled_once, by_way_of_the_release, invoice, run_old,
+    upgrade_under_load,
 };
 
 const DRAFT: &str = "payment draft --from vault --to shop --amount 1 --valid-hours 2";
 
 #[test]
-#[ignore = "needs release 0.3, in KEYTURN_RELEASE_0_3"]
-fn the_raise_to_version_5_loses_and_doubles_nothing_from_any_wallet_or_draft() {
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
+fn the_way_from_version_4_loses_and_doubles_nothing_from_any_wallet_or_draft() {
     assert!((0..5).any(|_| checked_raise()), "no kill came just before the activation");
 }
 
 /// Says whether the kills came in time.
 fn checked_raise() -> bool {
-    let sandbox = Sandbox::new();
+    let sandbox = Sandbox::of_release();
     begin_on_release_0_3(&sandbox);
-    let net = Localnet::open(&sandbox.path("net")).unwrap().with_binary(BINARY);
-    let (was_in_time, outcome, invoices) = upgrade_under_load(&sandbox, &net, 5);
+    let net = by_way_of_the_release(&sandbox);
+    let (was_in_time, outcome, invoices) = upgrade_under_load(&sandbox, &net, 7);
 
     wait_blocks(&net, 0, 105);
     let pruned = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));

@@ -76,7 +76,12 @@ pub fn genesis(accounts: &[(Keys, Amount)]) -> Genesis {
     let founder = Founder::sign("test", "one".to_owned(), Weight(1), &signer(u32::MAX));
     let accounts = allocation(accounts.iter().cloned()).unwrap();
     let genesis = Genesis::new("test".to_owned(), 1_000, vec![founder], accounts);
-    Genesis { window_blocks: WINDOW, epoch_blocks: 10, ..genesis }
+    Genesis {
+        window_blocks: WINDOW,
+        epoch_blocks: 10,
+        version: keyturn_crypto::ProtocolVersion::FIRST,
+        ..genesis
+    }
 }
 
 pub fn funded(count: u32) -> Vec<(Keys, Amount)> {

@@ -23,7 +23,12 @@ pub fn genesis(name: &str) -> Genesis {
     let founder = Founder::sign(name, "one".to_owned(), Weight(1), &signer);
     let accounts = Allocation { count: 0, supply: Amount(0), root: Hash::default() };
     let genesis = Genesis::new(name.to_owned(), 0, vec![founder], accounts);
-    Genesis { epoch_blocks: EPOCH_BLOCKS, window_blocks: WINDOW_BLOCKS, ..genesis }
+    Genesis {
+        epoch_blocks: EPOCH_BLOCKS,
+        window_blocks: WINDOW_BLOCKS,
+        version: keyturn_crypto::ProtocolVersion::FIRST,
+        ..genesis
+    }
 }
 
 pub fn account(number: u64) -> AccountId {

@@ -5,7 +5,6 @@ use keyturn_chain::{Certificate, Committee, Handover, HeaderRun, Roster};
 
 use super::*;
 use crate::relay::{Fault, Relay};
-use crate::support::before_version_4;
 
 const EXPORT: &str = "export --archive copy --node";
 
@@ -74,10 +73,11 @@ fn a_checkpoint_is_written_only_once_the_anchor_has_its_block() {
 
 /// An export of that release takes this lock, and would cut a file off at a damaged frame.
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_node_keeps_release_0_2_out_of_a_directory_in_the_old_layout() {
-    let sandbox = Sandbox::new();
+    let sandbox = Sandbox::of_release();
     let init = Init { archive: Some(directory(&sandbox)), ..quick(1) };
-    let net = sandbox.network(&before_version_4(init));
+    let net = sandbox.upgrade(&sandbox.network(&crate::support::at_version(3, init)));
     await_status(&net.node(0).unwrap(), "it uploads", |now| now.archived > Some(Height(20)));
     let is_free = || fs::File::open(sandbox.path("history")).unwrap().try_lock().is_ok();
     assert!(is_free());

@@ -13,7 +13,7 @@ use std::process::Stdio;
 
 use super::*;
 use crate::history::copy;
-use crate::support::version_4;
+use crate::support::at_version;
 
 /// A network whose one node has dropped the signatures of a payment.
 fn with_dropped_signatures(sandbox: &Sandbox, archive: Option<Location>) -> (Localnet, Value) {
@@ -159,10 +159,12 @@ fn a_damaged_snapshot_is_shown_and_is_mended_from_another_archive() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_reference_that_is_found_below_a_gap_is_not_called_the_newest() {
-    let sandbox = Sandbox::new();
-    let net = sandbox.network(&Init { window_blocks: Some(40), ..version_4(quick(1)) });
+    let sandbox = Sandbox::of_release();
+    let net = sandbox.network(&Init { window_blocks: Some(40), ..at_version(4, quick(1)) });
     let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
+    let net = sandbox.upgrade(&net);
     wait_blocks(&net, 0, 90);
     load_until_a_snapshot(&sandbox, &net);
     let later = format!("bodies/{:012}.bodies", height_of(&paid).0 / 10 + 1);
@@ -312,10 +314,11 @@ fn a_pruning_node_archives_skipped_bodies_that_its_peer_has_only_in_its_own_arch
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_stream_of_transfers_goes_on_when_its_node_skips_to_a_snapshot() {
-    let sandbox = Sandbox::new();
+    let sandbox = Sandbox::of_release();
     // From version 5 on, a node that is only so far behind replays the bodies.
-    let net = sandbox.voting_network(&version_4(pruning(1, directory(&sandbox))));
+    let net = sandbox.voting_network(&at_version(4, pruning(1, directory(&sandbox))));
     let node = follower(&sandbox, &net, "follower", |_| ());
     let process = Process { home: Home::new(sandbox.path("follower")), log: sandbox.path("log") };
     await_status(&node, "it has caught up", |now| now.caught_up);
@@ -329,6 +332,7 @@ fn a_stream_of_transfers_goes_on_when_its_node_skips_to_a_snapshot() {
     wait_blocks(&net, 0, 50);
     let missed = status(&net.node(0).unwrap()).unwrap().height;
     load_until_a_snapshot(&sandbox, &net);
+    sandbox.upgrade_commands();
     await_pruning(&net.node(0).unwrap(), missed);
     process.signal(Signal::CONT).unwrap();
     let mut frames = FrameReader::default();

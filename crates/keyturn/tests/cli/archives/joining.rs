@@ -1,18 +1,17 @@
-//! A node's own snapshots name accounts' lattice keys, where those of release 0.3 hold them.
+//! Snapshots pass between this build and the release before it.
 
 use std::time::Instant;
 
 use keyturn::localnet::Process;
 
 use super::*;
-use crate::support::{DEADLINE, version_4};
+use crate::support::DEADLINE;
 
 #[test]
-#[ignore = "needs release 0.3, in KEYTURN_RELEASE_0_3"]
-fn nodes_of_release_0_3_and_of_this_one_join_by_each_others_snapshots() {
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
+fn nodes_of_release_0_4_and_of_this_one_join_by_each_others_snapshots() {
     let sandbox = Sandbox::new();
-    let net =
-        sandbox.network(&version_4(Init { archive: None, ..pruning(1, directory(&sandbox)) }));
+    let net = sandbox.network(&Init { archive: None, ..pruning(1, directory(&sandbox)) });
     sandbox.ok("account new bank --suite lattice");
     let opened = sandbox.ok("account open bank --from test:90 --amount 9");
     wait_blocks(&net, 0, 20);
@@ -28,7 +27,7 @@ fn nodes_of_release_0_3_and_of_this_one_join_by_each_others_snapshots() {
     new_home(&sandbox, "old", &[validator], "");
     let home = Home::new(sandbox.path("old"));
     let (config, process) = (home.config().unwrap(), Process { log: home.dir().join("log"), home });
-    let binary = std::env::var("KEYTURN_RELEASE_0_3").expect("see scripts/build-release");
+    let binary = crate::release::release();
     process
         .await_start(process.spawn(binary.as_ref()).unwrap(), Instant::now() + DEADLINE)
         .unwrap();

@@ -6,7 +6,6 @@ use keyturn_chain::Checkpoint;
 
 use super::*;
 use crate::history::copy;
-use crate::support::version_4;
 
 #[test]
 fn a_node_that_is_behind_its_archive_is_not_resumed_and_never_writes_over_that_history() {
@@ -83,12 +82,11 @@ fn a_node_writes_its_lost_mark_and_the_genesis_file_again() {
 }
 
 #[test]
-#[ignore = "needs a build of release 0.3, in KEYTURN_RELEASE_0_3"]
-fn a_node_of_release_0_3_shares_the_archive_with_an_upgraded_one_and_neither_loses_anything() {
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
+fn a_node_of_release_0_4_shares_the_archive_with_an_upgraded_one_and_neither_loses_anything() {
     let sandbox = Sandbox::new();
-    let new = sandbox.stopped_network(&version_4(pruning(2, directory(&sandbox))));
-    let binary = std::env::var("KEYTURN_RELEASE_0_3").expect("see scripts/build-release").into();
-    let old = Localnet { binary, ..new.clone() };
+    let new = sandbox.stopped_network(&pruning(2, directory(&sandbox)));
+    let old = new.clone().with_binary(crate::release::release());
     let (nodes, mut paid) = ([0, 1].map(|index| new.node(index).unwrap()), Vec::new());
     old.start(&[0, 1]).unwrap();
     for upgraded in [None, Some(0), Some(1)] {

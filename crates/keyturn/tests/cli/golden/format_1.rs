@@ -8,7 +8,9 @@ use keyturn_chain::Weight;
 use keyturn_node::{Config, Home};
 use serde_json::{Value, json};
 
-use crate::support::{Sandbox, start_until_voting};
+use super::release_0_2::Running;
+use crate::operators::get;
+use crate::support::{BINARY, Sandbox, until};
 
 const HEAD_HASH: &str = "b141382654e603433a751b779feab64fa066e56915e71aa50e96df510b0636ed";
 const DEPTHS: [&str; 3] = ["seals", "certificates", "transfers"];
@@ -46,8 +48,9 @@ fn start(sandbox: &Sandbox) -> Localnet {
         p2p: p2p.to_string(),
     };
     Network { genesis, validators: vec![validator] }.write(&dir).unwrap();
-    let net = Localnet::open(&dir).unwrap().with_binary(super::in_its_day(sandbox));
-    start_until_voting(&net);
+    let net = Localnet::open(&dir).unwrap().with_binary(BINARY);
+    net.start(&[0]).unwrap();
+    until("it has loaded its chain", || get(&net, 0, "/v1/status")["caught_up"] == true);
     net
 }
 
@@ -107,7 +110,7 @@ fn the_descriptor_and_the_account_file_found_a_network() {
 }
 
 #[test]
-fn a_node_starts_from_the_home_serves_its_past_and_goes_on() {
+fn a_node_starts_from_the_home_and_serves_its_past() {
     let sandbox = scratch_copy();
     let net = start(&sandbox);
     assert_every_depth_passes(&sandbox, &format!("--node {}", net.network.validators[0].api));
@@ -116,16 +119,25 @@ fn a_node_starts_from_the_home_serves_its_past_and_goes_on() {
         let served = sandbox.ok(&format!("receipt get {id} --allow-rejected"));
         assert_eq!(served["hash"], verify(&sandbox, file)["hash"]);
     }
+
+    // A node does without a snapshot, index file or record that it cannot read, and only warns.
+    let log = fs::read_to_string(net.process(0).log).unwrap();
+    assert!(log.contains("loaded a snapshot height=35"), "{log}");
+    let mut troubles = log.lines().filter(|it| it.contains("WARN") || it.contains("ERROR"));
+    assert!(troubles.all(|it| it.contains("old protocol version")), "{log}");
+}
+
+#[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
+fn the_home_goes_on_after_the_raise_and_the_wallet_pays() {
+    let sandbox = scratch_copy();
+    Running::raise(&sandbox, None);
+    keyturn::commands::block_on(start(&sandbox).up()).unwrap();
     assert_eq!(sandbox.ok("account statement wallet")["count"], 3);
     let mut pay = sandbox.keyturn("transfer --from wallet --to test:0 --amount 70 --again");
     let paid = pay.env("KEYTURN_PASSPHRASE", "golden").output().unwrap();
     assert!(paid.status.success(), "{paid:?}");
     assert_eq!(sandbox.ok("account show wallet")["balance"], "100");
-
-    // A node does without a snapshot, index file or record that it cannot read, and only warns.
-    let log = fs::read_to_string(net.process(0).log).unwrap();
-    assert!(log.contains("loaded a snapshot height=35"), "{log}");
-    assert!(!log.contains("WARN") && !log.contains("ERROR"), "{log}");
 }
 
 /// The same file, as version 2 would start it.

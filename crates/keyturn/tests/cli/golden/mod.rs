@@ -13,14 +13,14 @@ mod version_6;
 
 use std::collections::BTreeMap;
 use std::fs::{self, Permissions};
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use keyturn_chain::encode;
 use keyturn_crypto::Hash;
 use keyturn_store::{Keeper, SigningRecord};
 
-use crate::support::{BINARY, Sandbox};
+use crate::support::Sandbox;
 
 /// The bytes of every file under `dir`, by its path from there.
 fn files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
@@ -57,18 +57,6 @@ fn scratch_copy(folder: &str) -> Sandbox {
         fs::set_permissions(path, Permissions::from_mode(0o600)).unwrap();
     }
     sandbox
-}
-
-/// A `keyturn` for nodes whose clock is that of their golden home. With today's, each day since the
-/// home was made would cost 720 blocks before the first payment.
-fn in_its_day(sandbox: &Sandbox) -> PathBuf {
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/golden/in-its-day.sh");
-    let link = sandbox.path("in-its-day");
-    if !link.exists() {
-        symlink(script, &link).unwrap();
-        symlink(BINARY, link.with_extension("program")).unwrap();
-    }
-    link
 }
 
 #[test]

@@ -1,6 +1,5 @@
 //! A network that release 0.4.0 stopped for good, with a block that passes the log's limit.
 
-use keyturn_chain::Height;
 use serde_json::json;
 
 use super::release_0_2::{Running, ok};
@@ -15,11 +14,13 @@ fn the_files_have_not_changed() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn the_node_starts_again_with_every_receipt_and_passes_an_audit() {
     let sandbox = scratch_copy(FOLDER);
     relabel_records(&sandbox.path(""));
-    let node = Running::start(&sandbox, "home", None);
-    node.until("it commits", |status| status.voting && status.height > Height(50));
+    Running::too_early(&sandbox, "home").stop();
+    Running::raise(&sandbox, None);
+    let node = Running::voting(&sandbox);
     let online = |words: &str| ok(&sandbox, &format!("{words} {}", node.source()));
     for member in 0..10 {
         let receipt = online(&format!("receipt get --from bank --reference {member:032x}"));

@@ -15,8 +15,9 @@ use keyturn_node::{Config, Home};
 use keyturn_signer::{Guard, TokenSettings};
 use serde_json::{Value, json};
 
+use crate::release::release;
 use crate::signer::Signer;
-use crate::support::{DEADLINE, Sandbox, until};
+use crate::support::{BINARY, DEADLINE, Sandbox, until};
 
 const FOLDER: &str = "release-0.2";
 const HEAD: &str = "83:7d74bd1e749e32452ca4949004e6ff10140571945ca645f3e06e8ec190dc6445";
@@ -42,13 +43,57 @@ pub struct Running {
 impl Running {
     /// It dials only `peer`, and none of the addresses that the home was recorded with.
     pub fn start(sandbox: &Sandbox, name: &str, peer: Option<&Self>) -> Self {
+        Self::start_by(BINARY, sandbox, name, peer)
+    }
+
+    /// Has release 0.4.1 raise the protocol version to 6 in `home`, whose validator is a quorum by itself.
+    /// `credential` is that of its signer's operator. Returns whether the node had to be resumed.
+    pub fn raise(sandbox: &Sandbox, credential: Option<&str>) -> bool {
+        let node = Self::start_by(release(), sandbox, "home", None);
+        let run = |words: &str| {
+            let mut command = sandbox.command(release());
+            command.envs(credential.map(|it| ("KEYTURN_SIGNER_CREDENTIAL", it)));
+            let output = command.args(words.split(' ')).output().unwrap();
+            assert!(output.status.success(), "{words}: {output:?}");
+        };
+        let is_held_back =
+            |it: &Status| it.reason.as_ref().is_some_and(|it| it.starts_with("held back"));
+        node.until("it votes, or its record is a copy", |it| it.voting || is_held_back(it));
+        let last = crate::history::status(&node.api).unwrap();
+        if !last.voting {
+            run(&format!("resume --home home --at {}:{}", last.height, last.hash));
+        }
+        node.until("it commits", |it| it.height > last.height);
+        run("schedule propose --home home --protocol-version 6 --min-ready 0.67");
+        node.until("the version is 6", |it| {
+            it.committee > last.committee
+                && it.seat.as_ref().is_some_and(|it| it.own)
+                && !it.record_lost
+        });
+        let first = crate::history::status(&node.api).unwrap().height;
+        node.until("it has a block of that version", |it| it.height > first);
+        node.stop();
+        fs::remove_file(sandbox.path("home.log")).unwrap();
+        !last.voting
+    }
+
+    /// A validator whose chain is on a version before 6 serves that chain, and says why it does not vote.
+    pub fn too_early(sandbox: &Sandbox, name: &str) -> Self {
+        let node = Self::start(sandbox, name, None);
+        node.until("it says why it does not vote", |it| {
+            it.reason.as_ref().is_some_and(|it| it.starts_with("old protocol version"))
+        });
+        node
+    }
+
+    fn start_by(program: &str, sandbox: &Sandbox, name: &str, peer: Option<&Self>) -> Self {
         let (home, port) = (Home::new(sandbox.path(name)), free_ports(2).unwrap());
         let [p2p, api] = [port, port + 1].map(|port| ([127, 0, 0, 1], port).into());
         let peers = peer.iter().map(|peer| peer.p2p.clone()).collect();
         let config = Config { p2p, api, peers, discover: false, ..home.config().unwrap() };
         home.write_config(&config).unwrap();
         let process = Process { home, log: sandbox.path(&format!("{name}.log")) };
-        let child = process.spawn(&super::in_its_day(sandbox)).unwrap();
+        let child = process.spawn(program.as_ref()).unwrap();
         process.await_start(child, Instant::now() + DEADLINE).unwrap();
         let (p2p, api) = (p2p.to_string().parse().unwrap(), Node::new(&config.api_url()).unwrap());
         let running = Self { process, p2p, api };
@@ -56,7 +101,7 @@ impl Running {
         running
     }
 
-    /// Validator 0, which has a quorum by itself, and its signer.
+    /// Validator 0, which has a quorum by itself, and its signer. Neither has raised the version.
     fn validator(sandbox: &Sandbox) -> (Self, Signer) {
         let port = free_ports(1).unwrap();
         for file in ["signer/node.json", "signer/operator.json", "home/signer.json"] {
@@ -64,9 +109,25 @@ impl Running {
             fs::write(sandbox.path(file), text.replace(":30210", &format!(":{port}"))).unwrap();
         }
         let signer = Signer::start(sandbox, sandbox.keyturn("signer --dir signer"), port);
+        (Self::too_early(sandbox, "home"), signer)
+    }
+
+    /// The same, once release 0.4.1 has raised it.
+    fn raised_validator(sandbox: &Sandbox) -> (Self, Signer) {
+        let (node, signer) = Self::validator(sandbox);
+        node.assert_it_read_its_disk();
+        node.stop();
+        Self::raise(sandbox, Some("signer/operator.json"));
+        (Self::voting(sandbox), signer)
+    }
+
+    /// The validator in `home`, once it has committed a block on this build.
+    pub fn voting(sandbox: &Sandbox) -> Self {
         let node = Self::start(sandbox, "home", None);
-        node.until("it commits", |status| status.voting && status.height > Height(85));
-        (node, signer)
+        node.until("it votes", |it| it.voting);
+        let first = crate::history::status(&node.api).unwrap().height;
+        node.until("it commits", |it| it.height > first);
+        node
     }
 
     pub fn until(&self, what: &str, holds: impl Fn(&Status) -> bool) {
@@ -175,10 +236,10 @@ fn the_guard_and_the_addresses_hold_what_they_did() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_validator_and_its_signer_go_on_and_so_do_its_clients() {
     let sandbox = scratch_copy();
-    let (node, _signer) = Running::validator(&sandbox);
-    node.assert_it_read_its_disk();
+    let (node, _signer) = Running::raised_validator(&sandbox);
     let mut list = sandbox.keyturn("key list --home home");
     let listed = list.env("KEYTURN_SIGNER_CREDENTIAL", "signer/operator.json").output().unwrap();
     assert!(listed.status.success(), "{listed:?}");
@@ -199,9 +260,10 @@ fn a_validator_and_its_signer_go_on_and_so_do_its_clients() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_node_that_dropped_signatures_serves_the_same_receipts() {
     let sandbox = scratch_copy();
-    let (validator, _signer) = Running::validator(&sandbox);
+    let (validator, _signer) = Running::raised_validator(&sandbox);
     let node = Running::start(&sandbox, "pruned", Some(&validator));
     node.until("it votes", |status| status.voting);
     node.assert_it_read_its_disk();
@@ -213,9 +275,10 @@ fn a_node_that_dropped_signatures_serves_the_same_receipts() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_node_that_had_skipped_the_past_goes_on_checking_it() {
     let sandbox = scratch_copy();
-    let (validator, _signer) = Running::validator(&sandbox);
+    let (validator, _signer) = Running::raised_validator(&sandbox);
     let node = Running::start(&sandbox, "skipped", Some(&validator));
     node.until("it has checked all", |it| it.caught_up && it.earliest.headers == Height(1));
     let log = fs::read_to_string(&node.process.log).unwrap();
@@ -224,6 +287,7 @@ fn a_node_that_had_skipped_the_past_goes_on_checking_it() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_node_that_had_skipped_the_past_uploads_it_once_it_has_checked_it() {
     let sandbox = scratch_copy();
     for kind in ["headers", "bodies", "handovers", "certificates"] {
@@ -234,7 +298,7 @@ fn a_node_that_had_skipped_the_past_uploads_it_once_it_has_checked_it() {
     let home = Home::new(sandbox.path("skipped"));
     let archive = Some(keyturn_archive::Location::Directory(sandbox.path("archive")));
     home.write_config(&Config { archive, ..home.config().unwrap() }).unwrap();
-    let (validator, _signer) = Running::validator(&sandbox);
+    let (validator, _signer) = Running::raised_validator(&sandbox);
     let node = Running::start(&sandbox, "skipped", Some(&validator));
     node.until("it uploads", |it| it.archived >= Some(Height(79)) && it.archive_trouble.is_none());
     ok(&sandbox, "audit --genesis genesis.json --archive archive --depth transfers --to 79");

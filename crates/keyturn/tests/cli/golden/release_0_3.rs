@@ -18,8 +18,11 @@ fn the_files_have_not_changed() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn the_node_takes_its_archive_as_it_is_prunes_into_it_and_serves_from_it() {
     let sandbox = scratch_copy(FOLDER);
+    Running::too_early(&sandbox, "home").stop();
+    Running::raise(&sandbox, None);
     // The changelog's step for a node that has an archive and no keeper.
     let path = sandbox.path("home/config.toml");
     let step = "[retention]\narchive_is_replicated = true";

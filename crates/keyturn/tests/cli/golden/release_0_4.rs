@@ -3,7 +3,6 @@
 use std::fs;
 
 use keyturn::localnet::free_ports;
-use keyturn_chain::Height;
 use keyturn_node::Home;
 use keyturn_storage::ReferenceLog;
 use keyturn_store::{References, TableSizes};
@@ -18,7 +17,7 @@ use crate::support::{Sandbox, relabel_records, until};
 const FOLDER: &str = "release-0.4";
 const HEAD: &str = "69df8712a5f4d3502d47a411ee2d734b0e0c6d7bb0db3a6891f48b88eb63b534";
 
-/// The validator and its signer, as if they were started again where they had stopped.
+/// The validator and its signer, which start again where they had stopped, and then raise the version.
 fn start(sandbox: &Sandbox) -> (Running, Signer) {
     let port = free_ports(1).unwrap();
     fs::copy(sandbox.path("signer/operator.json"), sandbox.path("operator.json")).unwrap();
@@ -29,10 +28,13 @@ fn start(sandbox: &Sandbox) -> (Running, Signer) {
     relabel_records(&sandbox.path(""));
     let command = sandbox.keyturn(&format!("signer --dir signer --listen 127.0.0.1:{port}"));
     let signer = Signer::start(sandbox, command, port);
-    let node = Running::start(sandbox, "home", None);
+    Running::too_early(sandbox, "home").stop();
+    let log = fs::read_to_string(sandbox.path("home.log")).unwrap();
+    assert!(log.contains("loaded a snapshot height=133 base=113"), "{log}");
+    assert!(!log.contains("unusable") && !log.contains("damaged"), "{log}");
     // No other validator can commit a claim, so only the guard's own id lets it vote.
-    node.until("it commits", |status| status.voting && status.height > Height(136));
-    (node, signer)
+    assert!(!Running::raise(sandbox, Some("operator.json")), "it needed its operator");
+    (Running::voting(sandbox), signer)
 }
 
 #[test]
@@ -76,12 +78,10 @@ fn the_index_is_kept_and_finds_every_entry_of_the_log() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn the_signer_keeps_its_seat_and_the_node_repeats_nothing_and_takes_the_drafts() {
     let sandbox = scratch_copy(FOLDER);
     let (node, _signer) = start(&sandbox);
-    let log = fs::read_to_string(sandbox.path("home.log")).unwrap();
-    assert!(log.contains("loaded a snapshot height=133 base=113"), "{log}");
-    assert!(!log.contains("unusable") && !log.contains("damaged"), "{log}");
     let mut list = sandbox.keyturn("key list --home home");
     list.env("KEYTURN_SIGNER_CREDENTIAL", "operator.json");
     let keys = succeed(list);
@@ -98,6 +98,7 @@ fn the_signer_keeps_its_seat_and_the_node_repeats_nothing_and_takes_the_drafts()
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_gateway_goes_on_from_its_cursor_and_its_index() {
     let sandbox = scratch_copy(FOLDER);
     let (node, _signer) = start(&sandbox);

@@ -3,7 +3,6 @@
 use std::fs;
 
 use keyturn_api::ErrorCode;
-use keyturn_chain::Height;
 use serde_json::{Value, json};
 
 use super::release_0_2::{Running, ok};
@@ -27,10 +26,12 @@ fn the_archive_is_executed_across_the_activation_of_version_4() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn the_home_goes_on_and_knows_each_signed_draft_and_the_wallets_record() {
     let sandbox = scratch_copy(FOLDER);
-    let node = Running::start(&sandbox, "home", None);
-    node.until("it commits", |status| status.voting && status.height > Height(72));
+    Running::too_early(&sandbox, "home").stop();
+    Running::raise(&sandbox, None);
+    let node = Running::voting(&sandbox);
     let online = |words: &str| ok(&sandbox, &format!("{words} {}", node.source()));
     assert_eq!(online("payment submit signed.json")["earlier"], 2);
     assert_eq!(online("payment submit rekey.json")["action"], "rekey");

@@ -42,15 +42,10 @@ fn assert_too_old(sandbox: &Sandbox, words: &str) {
 }
 
 fn resumed(sandbox: &Sandbox) -> Running {
-    let node = Running::start(sandbox, "home", None);
+    Running::too_early(sandbox, "home").stop();
     // Its record is a copy, and no other validator can commit its claim.
-    node.until("it is held back", |it| {
-        it.reason.as_ref().is_some_and(|it| it.starts_with("held back"))
-    });
-    let last = crate::history::status(&node.api).unwrap();
-    ok(sandbox, &format!("resume --home home --at {}:{}", last.height, last.hash));
-    node.until("it commits", |status| status.voting && status.height > Height(123));
-    node
+    assert!(Running::raise(sandbox, None));
+    Running::voting(sandbox)
 }
 
 #[test]
@@ -93,6 +88,7 @@ fn an_audit_says_that_a_checkpoint_from_before_the_hash_based_keys_is_too_old() 
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_client_says_that_a_checkpoint_from_before_the_hash_based_keys_is_too_old() {
     let sandbox = scratch_copy(FOLDER);
     let node = resumed(&sandbox);
@@ -109,6 +105,7 @@ fn a_client_says_that_a_checkpoint_from_before_the_hash_based_keys_is_too_old() 
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_receipt_or_an_earlier_run_shows_an_offline_verifier_that_its_checkpoint_is_too_old() {
     let sandbox = scratch_copy(FOLDER);
     let node = resumed(&sandbox);
@@ -140,6 +137,7 @@ fn a_receipt_or_an_earlier_run_shows_an_offline_verifier_that_its_checkpoint_is_
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn no_checkpoint_is_too_old_to_prove_a_block_by_hashes() {
     let sandbox = scratch_copy(FOLDER);
     let node = resumed(&sandbox);
@@ -168,6 +166,7 @@ fn each_receipt_still_proves_its_payment() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn the_home_goes_on_and_repeats_nothing_and_takes_the_draft_that_waited() {
     let sandbox = scratch_copy(FOLDER);
     let node = resumed(&sandbox);

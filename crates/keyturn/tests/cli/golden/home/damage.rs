@@ -56,16 +56,19 @@ struct Subject {
 impl Subject {
     fn new() -> Self {
         let sandbox = scratch_copy("format-1");
+        crate::golden::release_0_2::Running::raise(&sandbox, None);
         let home = Home::new(sandbox.path("home"));
         place(&home, None);
-        let run_to = |height| {
+        let run_to = |last_digit| {
             let mut node = Running::start(&sandbox, &home);
-            node.until_height(Height(height));
+            node.until("it votes", |it| it.voting);
+            let epoch = node.status().unwrap().height.0 / 10 + 1;
+            node.until_height(Height(10 * epoch + last_digit));
             node.status().unwrap()
         };
-        run_to(45);
+        run_to(5);
         let older = files(home.dir());
-        let last = run_to(53);
+        let last = run_to(3);
         let checkpoint = format!("{}:{}", last.height, last.hash);
         Self { sandbox, home, older, checkpoint, tip: last.height }
     }
@@ -166,8 +169,10 @@ fn require_nothing_deleted(
     after: &BTreeMap<PathBuf, Vec<u8>>,
 ) -> Result<(), String> {
     for (path, bytes) in before {
-        // The index and the small files in `data/` are written anew from what the others hold.
-        if path.starts_with("data/index") || path.parent() == Some(Path::new("data")) {
+        // The index, the record's batches and the small files in `data/` are written anew at a start.
+        let is_derived =
+            ["data/index", "data/signing.batches"].iter().any(|it| path.starts_with(it));
+        if is_derived || path.parent() == Some(Path::new("data")) {
             continue;
         }
         let name = path.to_str().unwrap();
@@ -194,11 +199,13 @@ fn intact_frames(bytes: &[u8]) -> Vec<&[u8]> {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_validator_with_no_peers_mends_or_names_any_damaged_file_and_deletes_nothing() {
     Subject::new().try_all(None);
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_node_names_the_damaged_file_in_its_status_until_a_peer_has_mended_it() {
     let Subject { sandbox, home, tip, .. } = &Subject::new();
     let peer = Home::new(sandbox.path("peer"));
@@ -222,6 +229,7 @@ fn a_node_names_the_damaged_file_in_its_status_until_a_peer_has_mended_it() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_follower_mends_or_names_any_damaged_file_and_deletes_nothing() {
     let subject = Subject::new();
     let peer = Home::new(subject.sandbox.path("peer"));

@@ -1,4 +1,4 @@
-//! What protocol version 3 lets operators do, on real processes.
+//! Parameters, the late-key window and grants, on real processes.
 
 mod forger;
 
@@ -6,23 +6,15 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use keyturn::localnet::Init;
-use keyturn_crypto::ProtocolVersion;
 use serde_json::json;
 
 use crate::operators::{Traffic, activation, api, get, homes, pass};
 use crate::support::{Sandbox, height, quick, until, wait_blocks};
 
-fn of_version(version: u16, validators: usize) -> Init {
-    Init { protocol_version: Some(ProtocolVersion(version)), ..quick(validators) }
-}
-
 #[test]
-fn an_older_network_is_told_to_raise_its_version_first() {
+fn a_proposal_changes_the_rules_for_accounts() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&of_version(1, 1));
-    let close = "schedule propose --home net/node0 --classical-accounts closed";
-    assert!(sandbox.fails("refused", close).contains("first raise the protocol version to 3"));
-    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 3"));
+    let net = sandbox.network(&quick(1));
     activation(
         &sandbox,
         &net,
@@ -37,7 +29,7 @@ fn an_older_network_is_told_to_raise_its_version_first() {
 #[test]
 fn after_the_window_old_keys_take_no_seat_and_laggards_return_by_one_proposal() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&of_version(3, 7));
+    let net = sandbox.network(&quick(7));
     let traffic = Traffic::start(&net);
     sandbox.ok(&format!("key register {} --scheme ml-dsa-65", homes(0..5)));
     let hybrid = "--suite hybrid --min-ready 0.7 --late-key-epochs 1";
@@ -91,11 +83,8 @@ fn after_the_window_old_keys_take_no_seat_and_laggards_return_by_one_proposal() 
 #[test]
 fn the_block_time_and_size_are_doubled_under_load_and_put_back() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&Init {
-        block_ms: Some(200),
-        max_block_bytes: Some(32 << 20),
-        ..of_version(3, 4)
-    });
+    let net =
+        sandbox.network(&Init { block_ms: Some(200), max_block_bytes: Some(32 << 20), ..quick(4) });
     let traffic = Traffic::start(&net);
     let too_far = "schedule propose --home net/node0 --block-ms 401";
     assert!(sandbox.fails("refused", too_far).contains("at most double or halve"));
