@@ -58,7 +58,7 @@ groups:
           description: It will not resume by itself. /v1/status gives the reason.
           runbook: docs/runbook.md#keyturnneedsoperator
       - alert: KeyturnNotVoting
-        expr: keyturn_standing{standing=~"waiting|unregistered|missing_key"} == 1
+        expr: keyturn_standing{standing=~"waiting|unregistered|missing_key|old_version"} == 1
         for: 2m
         labels: {severity: page}
         annotations:

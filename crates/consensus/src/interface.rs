@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use keyturn_chain::{Checkpoint, Height, Occupant, Round, Schedule, Statement, ValidatorId, Vote};
-use keyturn_crypto::{Hash, Scheme};
+use keyturn_crypto::{Hash, ProtocolVersion, Scheme};
 
 use crate::{
     Certified, PartlyPrepared, SeatIds, Signer, Unrivalled, VerifiedAnswer, VoteRequest, Warrant,
@@ -151,6 +151,11 @@ pub enum Standing {
     Unregistered(Scheme),
     #[error("missing key: it does not hold the private half of its scheduled {0} key")]
     MissingKey(Scheme),
+    #[error(
+        "old protocol version: its chain is on version {0}, and this release votes from version 6 \
+         on. Unless it is only behind, go back to release 0.4.1 until the network has raised its version"
+    )]
+    OldVersion(ProtocolVersion),
     #[error("not a validator of the committee")]
     NotAMember,
     #[error("stopping")]

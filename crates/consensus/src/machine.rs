@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use keyturn_chain::control::{Notice, UnsignedNotice, Word};
 use keyturn_chain::{Ballot, Height, Round, SeatId, Statement, ValidatorId, Vote};
-use keyturn_crypto::{Hash, Keys};
+use keyturn_crypto::{Hash, Keys, ProtocolVersion};
 
 use crate::guard::{OwnVotes, Signatory};
 use crate::restart::seating::{Seating, seating_of};
@@ -150,7 +150,7 @@ impl Core {
 
     /// A notice for the blocks from the open height on, by `keys` or else by those in the committee.
     pub fn notice(&self, word: Word, keys: Option<&Keys>) -> Option<NoticeRequest> {
-        let (by, open) = (self.signatory()?, self.open.as_ref()?);
+        let (by, open) = (self.signatory().filter(|_| self.is_live())?, self.open.as_ref()?);
         let keys = keys.or_else(|| Some(&by.seat(open.height)?.member.keys))?.clone();
         let notice = Notice { after: open.height.back(1), word };
         let notice =
@@ -217,11 +217,23 @@ impl Core {
         match (&self.keys, self.restart.standing(self.height())) {
             _ if self.stopping => Standing::Stopping,
             (Err(reason), _) => reason.clone(),
+            _ if !self.is_live() && self.is_superseded() => Standing::CatchingUp,
+            _ if let Some(version) = self.old_version() => Standing::OldVersion(version),
             (_, Standing::Voting) if self.height() < self.own.floor() => {
                 Standing::Waiting(self.own.floor())
             }
             (_, standing) => standing,
         }
+    }
+
+    /// Whether this release signs under the open height's protocol version. If not, the process follows
+    /// the chain and answers its peers, but signs no vote, notice or report.
+    pub fn is_live(&self) -> bool {
+        self.old_version().is_none()
+    }
+
+    fn old_version(&self) -> Option<ProtocolVersion> {
+        Some(self.open.as_ref()?.committee().version).filter(|version| !version.is_live())
     }
 
     pub fn is_voting(&self) -> bool {
@@ -235,7 +247,8 @@ impl Core {
 
     /// What it asks of the chain now. The caller sends that until the chain answers.
     pub fn claim(&self) -> Option<SeatClaim> {
-        self.restart.claim(self.open.as_ref().filter(|_| self.keys.is_ok() && !self.stopping)?)
+        let may_sign = self.keys.is_ok() && self.is_live() && !self.stopping;
+        self.restart.claim(self.open.as_ref().filter(|_| may_sign)?)
     }
 
     /// The id of its guard's present start.
@@ -320,7 +333,7 @@ impl Core {
         let would_be_lost =
             |open| self.restart.would_be_lost((seat, keys), open, &self.own, self.is_voting());
         match self.standing() {
-            _ if !self.restart.may_offer_id(self.height()) => false,
+            _ if !self.is_live() || !self.restart.may_offer_id(self.height()) => false,
             _ if self.open.as_ref().is_some_and(would_be_lost) => false,
             Standing::Voting
             | Standing::Unregistered(_)
@@ -328,7 +341,7 @@ impl Core {
             | Standing::NotAMember => true,
             // Rule R11: only new keys end a stop for a copy. One that waits may yet find a copy.
             Standing::Twin | Standing::Waiting(_) | Standing::Claiming => seat != NextSeat::Kept,
-            Standing::CatchingUp | Standing::HeldBack | Standing::CutOff | Standing::Stopping => {
+            Standing::CatchingUp | Standing::HeldBack | Standing::CutOff | Standing::OldVersion(_) | Standing::Stopping => {
                 false
             }
         }

@@ -146,6 +146,8 @@ pub struct SigningRecord {
     buffer: Vec<u8>,
     /// A draft has none.
     mark: Option<Mark>,
+    /// Its data directory, while it waits for its first block to become of the kind whose batches are apart.
+    turns_in: Option<PathBuf>,
 }
 
 /// What follows the preamble.
@@ -222,6 +224,35 @@ impl SigningRecord {
     ) -> io::Result<(Self, Recovered, BatchFiles)> {
         let (record, recovered) = Self::open_as(data, keeper, Batches::Apart)?;
         Ok((record, recovered, BatchFiles::open(data)?))
+    }
+
+    /// The same, but the record stays of the kind that earlier releases read until it gets a block to vote
+    /// on. So a validator that cannot vote under its chain's protocol version can go back even after a crash.
+    pub fn open_for_old_chain(
+        data: &Path,
+        keeper: Keeper,
+    ) -> io::Result<(Self, Recovered, BatchFiles)> {
+        let (record, recovered) = Self::open_as(data, keeper, Batches::Within)?;
+        Ok((Self { turns_in: Some(data.to_owned()), ..record }, recovered, BatchFiles::open(data)?))
+    }
+
+    /// Whether another file has taken the place of the one that it writes to.
+    pub fn is_replaced(&self, data: &Path) -> bool {
+        let inodes = Self::path(data).metadata().and_then(|it| Ok([it, self.file.metadata()?]));
+        inodes.is_ok_and(|[named, own]| named.ino() != own.ino())
+    }
+
+    fn set_batches_apart(&mut self, data: &Path) -> io::Result<()> {
+        // This writes what it has only noted.
+        self.append_and_sync(&[])?;
+        match Self::read(data)?.0 {
+            Found { recovered, label: Some(label), is_copy: false } if !self.is_replaced(data) => {
+                let turned = Self::create_as(data, &recovered, &label, Batches::Apart)?;
+                *self = Self { discard_below: self.discard_below, ..turned };
+                Ok(())
+            }
+            _ => Err(io::Error::other(format!("{} was changed", Self::path(data).display()))),
+        }
     }
 
     /// Leaves a record that holds its batches itself, from which earlier releases can go on too. Nothing
@@ -338,6 +369,7 @@ impl SigningRecord {
             discard_below,
             buffer,
             mark: None,
+            turns_in: None,
         }
     }
 
@@ -428,6 +460,10 @@ impl SigningRecord {
 
 impl Log for SigningRecord {
     fn append_and_sync(&mut self, records: &[Record]) -> io::Result<()> {
+        let has_block = || records.iter().any(|it| matches!(it, Record::Block(_)));
+        if let Some(data) = self.turns_in.take_if(|_| has_block()) {
+            self.set_batches_apart(&data)?;
+        }
         let number = self.next_number;
         let needed = self.held.iter().find(|held| held.newest >= Some(self.discard_below));
         let oldest_needed = needed.map_or(number, |held| held.number);

@@ -32,6 +32,7 @@ mod status;
 mod terms;
 mod transfer;
 mod unfinished;
+mod upgrade_check;
 
 use crate::failure::Result;
 use crate::output::Report;
@@ -50,6 +51,8 @@ pub enum Command {
     Node(node::Run),
     /// Say whether the chain has halted, for how long, and whose votes are missing and why
     Status(status::Args),
+    /// Say whether nodes of release 0.4.1 may be upgraded to this release, and if not, what to do first
+    UpgradeCheck(upgrade_check::Args),
     /// Keep a validator's keys in a process of their own, in files or a PKCS#11 token
     Signer(signer::Args),
     /// Let a node vote that is held back in a halt, though it may have forgotten votes. This can fork the chain
@@ -120,6 +123,7 @@ impl Command {
             Self::Localnet(command) => command.run(),
             Self::Node(args) => args.run(),
             Self::Status(args) => args.run(),
+            Self::UpgradeCheck(args) => args.run(),
             Self::Signer(args) => args.run(),
             Self::Resume(args) => args.run(),
             Self::Record(command) => command.run(),

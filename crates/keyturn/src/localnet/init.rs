@@ -68,8 +68,18 @@ impl Init {
     }
 }
 
+/// No block would ever commit.
+fn require_live(version: ProtocolVersion) -> Result<()> {
+    let least = ProtocolVersion::OLDEST_LIVE;
+    let cause = format!(
+        "this release votes from protocol version {least} on; release 0.4.1 runs version {version}"
+    );
+    version.is_live().then_some(()).ok_or_else(|| failure(BAD_INPUT, cause))
+}
+
 /// `network.json` comes last, so a directory that has it is complete.
 pub(super) fn write(dir: &Path, init: &Init) -> Result<Network> {
+    init.protocol_version.map_or(Ok(()), require_live)?;
     let seats = seats(init)?;
     let ours = [NETWORK_FILE, GENESIS_FILE, SEED_FILE].map(|name| dir.join(name));
     let homes: Vec<_> = (0..seats.len()).map(|index| home_in(dir, index)).collect();

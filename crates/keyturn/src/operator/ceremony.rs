@@ -186,7 +186,7 @@ fn weight(text: &str) -> Result<Weight, &'static str> {
 pub fn protocol_version(text: &str) -> Result<ProtocolVersion, String> {
     let known = ProtocolVersion::FIRST..=ProtocolVersion::newest();
     let version = text.parse().ok().map(ProtocolVersion).filter(|version| known.contains(version));
-    version.ok_or_else(|| format!("this build runs protocol versions 1 to {}", known.end()))
+    version.ok_or_else(|| format!("this build knows protocol versions 1 to {}", known.end()))
 }
 
 #[cfg(test)]

@@ -15,6 +15,7 @@ mod dates;
 mod demo;
 mod deployed;
 mod docs;
+mod earlier_versions;
 mod equivocation;
 mod failover;
 mod following;

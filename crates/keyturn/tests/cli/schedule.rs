@@ -90,7 +90,7 @@ fn a_bad_proposal_is_refused_with_its_cause() {
         ("--suite classical", "refused", "changes nothing"),
         ("--suite rsa", "usage", "unknown signature scheme"),
         ("--suite hybrid --remove 0", "usage", "one action"),
-        ("--protocol-version 33", "usage", "this build runs protocol versions 1 to"),
+        ("--protocol-version 33", "usage", "this build knows protocol versions 1 to"),
         ("--late-key-epochs 3", "usage", "--suite"),
         ("--suite hybrid --block-ms 50", "usage", "one action"),
         ("--reweigh 0=3", "refused", "less than a third"),

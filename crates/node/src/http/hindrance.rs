@@ -76,6 +76,7 @@ impl App {
             Standing::HeldBack => Absence::HeldBack,
             Standing::CutOff => Absence::CutOff,
             Standing::Twin => Absence::Twin,
+            Standing::OldVersion(_) => Absence::OldBuild,
             Standing::NotAMember => Absence::Silent,
             Standing::Stopping => Absence::Stopping,
         })

@@ -180,6 +180,7 @@ impl Scrape {
             Standing::Twin => "twin",
             Standing::Unregistered(_) => "unregistered",
             Standing::MissingKey(_) => "missing_key",
+            Standing::OldVersion(_) => "old_version",
             Standing::NotAMember => "not_a_member",
             Standing::Stopping => "stopping",
         };

@@ -89,8 +89,8 @@ fn start_and_run(home: &Home) -> Result<()> {
     let lease = watch.lease(genesis.hash(), config.validator)?;
     let signer = Credential::signer_of(home.dir())?;
     let keeper = Keeper { network: genesis.hash(), validator: config.validator, signer };
-    let (mut record, mut recovered, batch_files) = SharedRecord::open(home, keeper)?;
-    watch.note_record();
+    let (mut record, mut recovered, batch_files) =
+        SharedRecord::open(home, keeper, genesis.version)?;
     let probe = DiskProbe::new(&home.data_dir()).context("cannot write to the disk")?;
     if let Some(lease) = lease {
         watch.connect_signer(lease, &mut record, &mut recovered)?;
@@ -202,8 +202,10 @@ fn start_and_run(home: &Home) -> Result<()> {
         disk::watch_home(&watched, &checkpoint)
     })?;
     let reload = Reload::new(home.clone(), Config::clone(&config), board, store.clone());
-    let (own, lease) = (post.clone(), watch.lease_term());
-    process::spawn("watch", Priority::Normal, &inbox, move |_| watch.run(reload, &node, &own))?;
+    let (own, lease, watched) = (post.clone(), watch.lease_term(), record.clone());
+    process::spawn("watch", Priority::Normal, &inbox, move |_| {
+        watch.run(reload, &watched, &node, &own)
+    })?;
     let parts = Parts {
         executor,
         committee,

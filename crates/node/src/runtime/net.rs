@@ -210,6 +210,7 @@ impl Net {
                 _ if *standing == view.status.standing => {}
                 Standing::HeldBack
                 | Standing::Twin
+                | Standing::OldVersion(_)
                 | Standing::Unregistered(_)
                 | Standing::MissingKey(_) => tracing::warn!(height, "{standing}"),
                 _ => tracing::info!(height, "{standing}"),

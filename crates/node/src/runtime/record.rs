@@ -1,12 +1,13 @@
 //! The signing record, which the log's thread writes and a clean stop closes.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use keyturn_chain::{Height, SeatId};
+use keyturn_crypto::ProtocolVersion;
 use keyturn_protocol::Warrant;
 use keyturn_storage::{Log, Record, Recovered};
 use keyturn_store::{BatchFiles, Keeper, SigningRecord};
@@ -23,15 +24,28 @@ pub struct SharedRecord(Arc<Mutex<SigningRecord>>);
 
 impl SharedRecord {
     /// A follower writes no batches.
-    pub fn open(home: &Home, keeper: Keeper) -> Result<(Self, Recovered, Option<BatchFiles>)> {
+    pub fn open(
+        home: &Home,
+        keeper: Keeper,
+        first_version: ProtocolVersion,
+    ) -> Result<(Self, Recovered, Option<BatchFiles>)> {
         let data = home.data_dir();
         let opened = if keeper.validator.is_some() {
-            SigningRecord::open_with_batch_files(&data, keeper).map(|it| (it.0, it.1, Some(it.2)))
+            let open = match first_version.is_live() {
+                true => SigningRecord::open_with_batch_files,
+                false => SigningRecord::open_for_old_chain,
+            };
+            open(&data, keeper).map(|it| (it.0, it.1, Some(it.2)))
         } else {
             SigningRecord::open(&data, keeper).map(|it| (it.0, it.1, None))
         };
         let (record, recovered, files) = opened.context("cannot open the signing record")?;
         Ok((Self(Arc::new(record.into())), recovered, files))
+    }
+
+    /// As [`SigningRecord::is_replaced`]. It waits for no write, and says no during one.
+    pub fn is_replaced(&self, data: &Path) -> bool {
+        self.0.try_lock().is_some_and(|record| record.is_replaced(data))
     }
 
     /// As [`SigningRecord::close`]. No later write returns, so no further vote leaves.

@@ -88,6 +88,8 @@ pub struct Status {
     pub credit: Grant,
     /// Whether blocks commit, but take no payments until their time has caught up with the clocks.
     pub time_is_behind: bool,
+    /// Whether this release votes and takes payments under the open height's protocol version.
+    pub is_live: bool,
     pub record_lost: bool,
     /// The id of its guard's present start, and what the chain has for its validator's seat.
     pub seat_id: Option<SeatId>,

@@ -470,6 +470,7 @@ impl Replica {
             credit: self.flow.grant(self.cx.fx.now),
             time_is_behind: !stalled
                 && self.rounds.as_ref().is_some_and(|it| it.calendar(&self.cx).holds_payments()),
+            is_live: self.cx.core.is_live(),
             record_lost: self.cx.core.is_record_lost(),
             seat_id: self.cx.core.seat_id(),
             occupant: self.rounds.as_ref().and_then(|rounds| rounds.tip.occupant),

@@ -83,7 +83,7 @@ impl Ticks {
     }
 
     pub fn act(&mut self, rounds: &Rounds, flow: &mut Flow, cx: &mut Context) {
-        let Some(lane) = cx.lane() else {
+        let Some(lane) = cx.lane().filter(|_| cx.core.is_live()) else {
             self.next = Duration::ZERO;
             flow.observe_links(&rounds.vote_set.committee, self.cut, cx);
             return flow.pass(self.coming(), cx);

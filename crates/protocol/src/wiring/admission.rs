@@ -159,10 +159,9 @@ pub fn require_in_touch(status: &Status) -> Result<(), ApiError> {
 }
 
 fn unfitness(status: &Status) -> Option<ApiError> {
-    let cause = "the blocks' time is behind the validators' clocks, as after a long halt or a late \
-        launch; they take payments again once it has caught up";
-    let misdated = || status.time_is_behind.then(|| ErrorCode::CatchingUp.because(cause));
-    require_caught_up(status).and_then(|()| require_in_touch(status)).err().or_else(misdated)
+    let cause = "the node takes payments from protocol version 6 on, and its chain is on an earlier one";
+    let too_early = || (!status.is_live).then(|| ErrorCode::CatchingUp.because(cause));
+    require_caught_up(status).and_then(|()| require_in_touch(status)).err().or_else(too_early)
 }
 
 #[cfg(test)]
@@ -183,6 +182,7 @@ mod tests {
             backlogged: false,
             credit: Default::default(),
             time_is_behind: false,
+            is_live: true,
             record_lost: false,
             seat_id: None,
             occupant: None,

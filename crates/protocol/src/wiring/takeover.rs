@@ -28,7 +28,10 @@ impl Status {
             // Its operator has resumed it, and the other node would be held back.
             Standing::Voting if self.record_lost => false,
             Standing::Voting | Standing::Waiting(_) | Standing::Claiming => self.stalled,
-            Standing::CatchingUp | Standing::HeldBack | Standing::CutOff => true,
+            Standing::CatchingUp
+            | Standing::HeldBack
+            | Standing::CutOff
+            | Standing::OldVersion(_) => true,
             // It may have stalled under a committee whose keys have been replaced since.
             Standing::Unregistered(_) | Standing::MissingKey(_) | Standing::NotAMember => {
                 self.stalled

@@ -3,7 +3,6 @@
 mod vouching;
 
 use std::io::{ErrorKind, Read};
-use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -17,13 +16,13 @@ use keyturn_protocol::executor::Shared;
 use keyturn_protocol::{Input, Standing, Status, wiring};
 use keyturn_signer::{Credential, Guarding, Lease, Restart};
 use keyturn_storage::{Log, Recovered};
-use keyturn_store::SigningRecord;
 use parking_lot::RwLock;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use self::vouching::Vouching;
 use super::inbox::{Command, Inbox};
 use super::post::Post;
+use super::record::SharedRecord;
 use super::reload::Reload;
 use super::remote_keys::{LeaseTerm, RemoteKeys, restart};
 use crate::{Handle, Home, HomeError};
@@ -40,8 +39,6 @@ pub struct Watch {
     vouching: Vouching,
     /// Takes the place of the files, if the home names a signer.
     remote: Option<RemoteKeys>,
-    /// The inode of the signing record that this process writes to.
-    record: Option<u64>,
     usable: Arc<RwLock<Vec<Hash>>>,
     stands_by: Arc<AtomicBool>,
     signer_trouble: Arc<RwLock<Option<String>>>,
@@ -68,7 +65,6 @@ impl Watch {
             files: KeyFiles::new(home.keys()?),
             vouching: Vouching::new(&home.data_dir()),
             remote: None,
-            record: None,
             usable: Arc::default(),
             stands_by: Arc::default(),
             signer_trouble: Arc::default(),
@@ -82,15 +78,6 @@ impl Watch {
             tracing::warn!(%error, "ignoring a key file");
         }
         Ok(watch)
-    }
-
-    /// Call it once the signing record is open.
-    pub fn note_record(&mut self) {
-        self.record = self.record_on_disk();
-    }
-
-    fn record_on_disk(&self) -> Option<u64> {
-        SigningRecord::path(&self.home.data_dir()).metadata().ok().map(|file| file.ino())
     }
 
     /// The way to the home's signer, if it names one.
@@ -210,7 +197,7 @@ impl Watch {
         self.signer_trouble.clone()
     }
 
-    pub fn run(mut self, mut reload: Reload, node: &Handle, post: &Post) -> Result<()> {
+    pub fn run(mut self, mut reload: Reload, record: &SharedRecord, node: &Handle, post: &Post) -> Result<()> {
         let Handle { store, view, ledger, archive, inbox, .. } = node;
         let (mut last_error, mut last_pledged) = (None, fingerprints(&self.keyring()));
         let (mut was_held_back, mut strange) = (false, self.strange_keys());
@@ -228,7 +215,7 @@ impl Watch {
                 None => node.resume_if_asked(),
             }
             // A command that makes a validator's new keys writes a record for them.
-            if self.record_on_disk().is_some_and(|now| Some(now) != self.record) {
+            if record.is_replaced(&self.home.data_dir()) {
                 restart(
                     Restart { why: "its signing record was replaced" },
                     None,
