@@ -22,7 +22,8 @@ pub struct NetworkStatus {
     pub follower: bool,
     /// Whether it is such a node, and has no link to a validator that votes. It turns clients away.
     pub stranded: bool,
-    /// Whether blocks commit, but take no payments until their time has caught up with the clocks.
+    /// Always false. Under protocol versions before 5, release 0.4.1 says by it that payments wait for the
+    /// blocks' time to catch up with the clocks.
     pub time_is_behind: bool,
     pub total_weight: Weight,
     /// The least voting weight with which blocks commit.

@@ -25,11 +25,6 @@ impl Clock {
         self.time_ms
     }
 
-    /// What the last proposer's clock showed before protocol version 5, or else the time.
-    pub fn last_ms(&self) -> u64 {
-        self.recent_ms.last().copied().unwrap_or(self.time_ms)
-    }
-
     /// The clock after `committee`'s block at `height`, whose proposer's clock showed `clock_ms`.
     pub fn after(&self, committee: &Committee, height: Height, clock_ms: u64) -> Self {
         if committee.version.has(Rule::ProposerTime) {

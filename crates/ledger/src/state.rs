@@ -132,10 +132,6 @@ impl State {
         self.clock.after(self.committee(), self.height().next(), clock_ms)
     }
 
-    pub fn last_clock_ms(&self) -> u64 {
-        self.clock.last_ms()
-    }
-
     pub fn governance(&self) -> &Governance {
         &self.governance
     }

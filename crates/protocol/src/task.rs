@@ -183,8 +183,6 @@ pub struct Tip {
     pub hash: Hash,
     /// The earliest time that the open block can have.
     pub earliest_ms: u64,
-    /// The clock of the block's leader.
-    pub clock_ms: u64,
     pub seats: Seats,
     /// It holds the open height's committee.
     pub schedule: Arc<Schedule>,

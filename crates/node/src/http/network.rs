@@ -101,7 +101,7 @@ impl App {
             cut_off: status.cut_off,
             follower: follows,
             stranded: status.stranded,
-            time_is_behind: status.time_is_behind && self.is_caught_up(),
+            time_is_behind: false,
             total_weight,
             needed_weight: total_weight.least_quorum(),
             voting_weight: Weight(may_vote.0 - unknown_weight.0),

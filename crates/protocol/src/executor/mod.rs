@@ -407,7 +407,6 @@ impl Executor {
                 height,
                 hash,
                 earliest_ms,
-                clock_ms: state.last_clock_ms(),
                 seats: state.governance().seats().clone(),
                 schedule,
                 occupant,

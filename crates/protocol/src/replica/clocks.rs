@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keyturn_chain::{Committee, ValidatorId};
-use keyturn_crypto::Rule;
 
 use super::tuning::{CLOCK_SPREAD, CLOCK_STEP, RETELL_CLOCK_EVERY, TELL_CLOCK_EVERY, ms};
 use crate::effects::{EVERYONE, Effects, to};
@@ -82,10 +81,10 @@ impl Clocks {
     }
 
     /// A delay can only make a clock look slow. So one that does counts only by a timely answer.
-    fn take_untimed(&mut self, can_ask: bool, fx: &mut Effects) {
+    fn take_untimed(&mut self, fx: &mut Effects) {
         for (peer, clock) in std::mem::take(&mut self.untimed) {
             self.weighed_in = None;
-            if !can_ask || clock > self.own || clock.is_within(CLOCK_SPREAD, self.own) {
+            if clock > self.own || clock.is_within(CLOCK_SPREAD, self.own) {
                 self.peers.insert(peer, clock);
                 continue;
             }
@@ -125,7 +124,7 @@ impl Clocks {
                 Consensus::TimedClock { asked_ms, wall_ms: self.own.wall_ms(fx.now) },
             );
         }
-        self.take_untimed(committee.version.has(Rule::TimedClocks), fx);
+        self.take_untimed(fx);
         if self.weighed_in.replace(committee.number) != Some(committee.number) {
             let mut heard = self.peers.clone();
             heard.extend(me.map(|me| (me, self.own)));
@@ -150,7 +149,7 @@ impl Clocks {
         self.own_ms(now).saturating_add_signed(self.correction_ms())
     }
 
-    pub fn own_ms(&self, now: Duration) -> u64 {
+    fn own_ms(&self, now: Duration) -> u64 {
         self.own.wall_ms(now)
     }
 
@@ -183,16 +182,6 @@ impl Clocks {
 
     fn agrees_with(&self, clock: Reading) -> bool {
         clock.is_within(CLOCK_SPREAD, Reading(self.own.0 + i128::from(self.correction_ms())))
-    }
-
-    pub fn hears_quorum(&self) -> bool {
-        self.hears_quorum
-    }
-
-    /// The clock by which payments wait. A validator that has heard no quorum's goes by its own.
-    pub fn trusted_ms(&self, now: Duration) -> Option<u64> {
-        let hears_few = !self.hears_quorum && self.me.is_some();
-        self.common_ms(now).or(hears_few.then(|| self.own_ms(now)))
     }
 }
 

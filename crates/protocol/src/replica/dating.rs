@@ -3,11 +3,9 @@
 use std::time::Duration;
 
 use keyturn_chain::{Committee, Round};
-use keyturn_crypto::Rule;
 use keyturn_governance::Leaders;
 
 use super::clocks::Clocks;
-use super::time_lag::TimeLag;
 use super::tuning::{CLOCK_SLACK, ms};
 use crate::{Block, Dating};
 
@@ -15,19 +13,12 @@ use crate::{Block, Dating};
 #[derive(Debug, Clone, Copy)]
 pub struct Stamp {
     round: Round,
-    clock_ms: u64,
     time_ms: u64,
-    has_payments: bool,
 }
 
 impl Stamp {
-    pub fn of(Block { header, contents, .. }: &Block) -> Self {
-        Self {
-            round: header.round,
-            clock_ms: contents.clock_ms,
-            time_ms: header.time_ms,
-            has_payments: contents.transfers.size > 0,
-        }
+    pub fn of(Block { header, .. }: &Block) -> Self {
+        Self { round: header.round, time_ms: header.time_ms }
     }
 }
 
@@ -43,10 +34,8 @@ pub enum Date {
 /// What a node knows of the open block's time.
 pub struct Calendar<'a> {
     pub clocks: &'a Clocks,
-    pub lag: &'a TimeLag,
     pub now: Duration,
     pub committee: &'a Committee,
-    pub block_time: Duration,
     /// The earliest time that the block can have.
     pub earliest_ms: u64,
 }
@@ -64,7 +53,7 @@ impl Calendar<'_> {
                 || self.clocks.common_ms(self.now).is_none()
                 || (has_failed && self.clocks.has_slow_one())
         };
-        if self.is_proposers() && (turn.is_some_and(is_in_doubt) || self.clocks.are_in_disarray()) {
+        if turn.is_some_and(is_in_doubt) || self.clocks.are_in_disarray() {
             Dating::Earliest
         } else {
             Dating::Clock(self.clocks.correction_ms())
@@ -74,9 +63,6 @@ impl Calendar<'_> {
     /// Judges a block that is proposed for the first time.
     pub fn judge(&self, stamp: Stamp) -> Date {
         let is_fast = stamp.round < Leaders::FAST_ROUNDS;
-        if !self.is_proposers() {
-            return if is_fast { self.judge_for_median(stamp) } else { Date::Taken };
-        }
         let (time_ms, now_ms) = (stamp.time_ms, self.clocks.corrected_ms(self.now));
         let is_far = ms(time_ms.abs_diff(now_ms)) > CLOCK_SLACK;
         let must_be_recent = is_fast && !self.clocks.are_in_disarray();
@@ -97,41 +83,5 @@ impl Calendar<'_> {
         matches!(dating, Dating::Earliest)
             && ms(lag_ms) > CLOCK_SLACK
             && self.clocks.is_confirmed(self.committee)
-    }
-
-    /// Whether payments wait, since the block would date them too early. Before protocol version 5 the
-    /// time rises only by a step a block, so that follows a halt.
-    pub fn holds_payments(&self) -> bool {
-        let now_ms = self.clocks.trusted_ms(self.now);
-        !self.is_proposers() && now_ms.is_some_and(|now_ms| self.lags(self.earliest_ms, now_ms))
-    }
-
-    /// Whether the block only makes up for a halt, and so does not wait for its turn.
-    pub fn is_hurried(&self) -> bool {
-        self.holds_payments() && self.lag.may_hurry()
-    }
-
-    fn is_proposers(&self) -> bool {
-        self.committee.version.has(Rule::ProposerTime)
-    }
-
-    fn lags(&self, time_ms: u64, now_ms: u64) -> bool {
-        self.lag.holds_payments(time_ms, now_ms, self.block_time)
-    }
-
-    /// A block before protocol version 5 needs a right clock, and no payments that have to wait.
-    fn judge_for_median(&self, stamp: Stamp) -> Date {
-        let (own_ms, common_ms) = (self.clocks.own_ms(self.now), self.clocks.common_ms(self.now));
-        let now_ms = common_ms.unwrap_or(own_ms);
-        let is_far = |now_ms: u64| ms(now_ms.abs_diff(stamp.clock_ms)) > CLOCK_SLACK;
-        let time_ms = stamp.time_ms.saturating_add(CLOCK_SLACK.as_millis() as u64);
-        let seems_wrong = (is_far(now_ms) && is_far(own_ms))
-            || (stamp.has_payments && self.lags(time_ms, now_ms));
-        match common_ms {
-            Some(_) if seems_wrong => Date::Refused,
-            // A voter that skipped by its own clock could come to lead every block, and set the time.
-            None if seems_wrong && !self.clocks.hears_quorum() => Date::InDoubt(stamp),
-            _ => Date::Taken,
-        }
     }
 }

@@ -86,8 +86,6 @@ pub struct Status {
     pub backlogged: bool,
     /// How much admission may hold.
     pub credit: Grant,
-    /// Whether blocks commit, but take no payments until their time has caught up with the clocks.
-    pub time_is_behind: bool,
     /// Whether this release votes and takes payments under the open height's protocol version.
     pub is_live: bool,
     pub record_lost: bool,

@@ -33,7 +33,6 @@ mod rounds;
 mod storing;
 mod suspects;
 mod ticks;
-mod time_lag;
 mod tuning;
 mod vote_batcher;
 mod vouching;
@@ -81,7 +80,6 @@ use self::rounds::Rounds;
 use self::storing::Storing;
 use self::suspects::Suspects;
 use self::ticks::Ticks;
-use self::time_lag::TimeLag;
 use self::tuning::{
     ARCHIVE_PATIENCE, BACKLOG_BLOCK_TIMES, BACKLOG_MEMORY_BLOCKS, NEAR_BLOCKS, relay_silence,
     stall_after, swamped_after,
@@ -100,7 +98,6 @@ struct Context {
     core: Core,
     pacemaker: Pacemaker,
     clocks: Clocks,
-    time_lag: TimeLag,
     peers: Peers,
     sources: Sources,
     marks: Marks,
@@ -134,12 +131,6 @@ impl Context {
     /// A validator that has lost its keys is a guest, and may be the last holder of a prepared block.
     fn turns_to_guests(&self) -> bool {
         self.has_stalled() && self.core.is_voting() && self.peers.has_guests()
-    }
-
-    fn watch_for_lost_time(&mut self) {
-        if self.has_stalled() {
-            self.time_lag.note_stall();
-        }
     }
 
     /// Peers take a node for a validator if it holds its registered keys, be they a whole suite or not.
@@ -288,7 +279,6 @@ impl Replica {
             core,
             pacemaker: Pacemaker::new(block),
             clocks: Clocks::default(),
-            time_lag: TimeLag::default(),
             peers: Peers::default(),
             sources: Sources::default(),
             marks: Marks::default(),
@@ -350,10 +340,6 @@ impl Replica {
                     self.cx.sources.on_unlinked(id, &mut self.cx.fx);
                     self.cx.clocks.forget(id);
                     self.roll_call.review(id, self.open_height(), &self.cx);
-                    // A machine that was suspended has lost its links, but no monotonic time.
-                    if self.cx.peers.validators().next().is_none() {
-                        self.cx.time_lag.note_stall();
-                    }
                 }
                 self.cx.fx.task(Task::PeerGone(peer));
             }
@@ -468,8 +454,6 @@ impl Replica {
             stranded: follows && !self.cx.peers.validators().any(|(_, link)| link.voting),
             backlogged: self.cx.is_backlogged(),
             credit: self.flow.grant(self.cx.fx.now),
-            time_is_behind: !stalled
-                && self.rounds.as_ref().is_some_and(|it| it.calendar(&self.cx).holds_payments()),
             is_live: self.cx.core.is_live(),
             record_lost: self.cx.core.is_record_lost(),
             seat_id: self.cx.core.seat_id(),
@@ -580,7 +564,6 @@ impl Replica {
             return cx.peers.tell_executor(open, (open, Duration::ZERO), &mut cx.fx);
         };
         let lane = cx.lane();
-        cx.watch_for_lost_time();
         cx.clocks.act(lane, &rounds.vote_set.committee, &mut cx.fx);
         self.ticks.act(rounds, &mut self.flow, cx);
         rounds.act(cx);

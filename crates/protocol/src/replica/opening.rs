@@ -11,7 +11,6 @@ use super::flow::Closed;
 use super::marks::Patience;
 use super::repair::Repair;
 use super::rounds::Rounds;
-use super::time_lag::Step;
 use super::tuning::{BATCH_MARGIN, REMIND_BLOCKS, pull_retry, relay_wait};
 use super::{Context, Replica};
 use crate::broadcast::{Neighbour, Standpoint};
@@ -39,10 +38,7 @@ impl Replica {
         cx.batch_store.tempo = Tempo::of(settings.block_time());
         let expired = cx.batch_store.advance(open, committed.map(Arc::as_ref));
         cx.recording.advance(open, committed.map(Arc::as_ref), &cx.batch_store);
-        cx.watch_for_lost_time();
         let took = cx.fx.now.saturating_sub(std::mem::replace(&mut cx.peers.opened, cx.fx.now));
-        let from_ms = closed.as_ref().map(|closed| closed.calendar(cx).earliest_ms);
-        let step = from_ms.map(|from_ms| Step { from_ms, clock_ms: tip.clock_ms, took });
         cx.pre_verifying.advance(&cx.batch_store);
         if open.0 % REMIND_BLOCKS < blocks {
             cx.peers.remind_executor(open, &mut cx.fx);
@@ -83,12 +79,6 @@ impl Replica {
         self.ticks.advance(open, &expired, &mut self.flow, cx);
         let standpoint = cx.standpoint(open);
         cx.sources.advance((open, cx.columns), standpoint, &mut cx.fx);
-        // An old block tells how far this node is behind, and not how far the chain's time is.
-        if let Some(step) = step.filter(|_| self.has_caught_up() && self.claimed_height() < open)
-            && let Some(wall_ms) = self.cx.clocks.trusted_ms(self.cx.fx.now)
-        {
-            self.cx.time_lag.note_block(step, wall_ms, self.cx.pacemaker.block);
-        }
         self.roll_call.outdate();
         self.repair = Repair::default();
         self.restore_record();

@@ -166,14 +166,6 @@ pub const CLOCK_SLACK: Duration = CLOCK_SPREAD.saturating_mul(2);
 /// How often a leader shows a round's prepares to voters in doubt. The waits double, and last about as
 /// long as those voters' patience.
 pub const REASSURANCES: u32 = 5;
-/// Before protocol version 5, blocks take no payments while their time is this far behind, on top of the
-/// blocks that it always trails by. It is more than twice what a voter allows a leader's clock.
-pub const LEAST_TIME_LAG: Duration = ms(45_000);
-/// A longer lag comes from clocks in the wrong year, and no halt. To make it up would stop payments
-/// for many days, and if it is the founders' clocks that were wrong, no operator could end that.
-pub const MAX_TIME_LAG: Duration = Duration::from_secs(5 * 365 * 86_400);
-/// Slow blocks count as the chain's pace, and no longer as halts, once this many had no quick run.
-pub const PACED_BLOCKS: usize = 12;
 
 // Leading
 

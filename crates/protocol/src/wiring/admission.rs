@@ -159,7 +159,8 @@ pub fn require_in_touch(status: &Status) -> Result<(), ApiError> {
 }
 
 fn unfitness(status: &Status) -> Option<ApiError> {
-    let cause = "the node takes payments from protocol version 6 on, and its chain is on an earlier one";
+    let cause =
+        "the node takes payments from protocol version 6 on, and its chain is on an earlier one";
     let too_early = || (!status.is_live).then(|| ErrorCode::CatchingUp.because(cause));
     require_caught_up(status).and_then(|()| require_in_touch(status)).err().or_else(too_early)
 }
@@ -181,7 +182,6 @@ mod tests {
             attendance: Default::default(),
             backlogged: false,
             credit: Default::default(),
-            time_is_behind: false,
             is_live: true,
             record_lost: false,
             seat_id: None,

@@ -19,11 +19,10 @@ impl Rounds {
         let (height, round) = (self.vote_set.height, self.round);
         let leader = self.leader(round);
         self.propose_built(cx);
-        let is_early = self.calendar(cx).is_hurried() && !self.expects_commit;
         if Some(leader) != cx.me
             || self.building == Some(round)
             || !cx.core.may_propose()
-            || !(is_early || cx.fx.reached(self.starts) || self.awaits_commit_in_vain(cx))
+            || !(cx.fx.reached(self.starts) || self.awaits_commit_in_vain(cx))
         {
             return;
         }
@@ -37,7 +36,7 @@ impl Rounds {
             }
         } else if !cx.core.is_decided()
             && held.skips_between(None, round)
-            && (is_early || has_waited_for_lanes(cx))
+            && has_waited_for_lanes(cx)
         {
             let careful = round > Round(0) && self.entered > cx.pacemaker.due + 2 * LANE_PATIENCE;
             let mut candidates = cx.batch_store.choose(
@@ -51,7 +50,7 @@ impl Rounds {
             let slow_rounds = Leaders::FAST_ROUNDS..round;
             let has_failed = self.proposals.keys().any(|earlier| slow_rounds.contains(earlier));
             let dating = calendar.dating(round, has_failed);
-            let holds_payments = calendar.holds_payments() || calendar.backdates(dating);
+            let holds_payments = calendar.backdates(dating);
             candidates.retain(|batch| !holds_payments || batch.transfers.is_empty());
             (self.building, self.built) = (Some(round), None);
             cx.fx.task(Task::Build { height, round, dating, candidates });

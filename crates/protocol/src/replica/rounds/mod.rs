@@ -116,10 +116,8 @@ impl Rounds {
     pub fn calendar<'a>(&'a self, cx: &'a Context) -> Calendar<'a> {
         Calendar {
             clocks: &cx.clocks,
-            lag: &cx.time_lag,
             now: cx.fx.now,
             committee: &self.vote_set.committee,
-            block_time: cx.pacemaker.block,
             earliest_ms: self.tip.earliest_ms,
         }
     }
