@@ -168,6 +168,4 @@ pub enum NextSeat {
     Kept,
     /// All its keys are new.
     New,
-    /// The same, and a committee that is not asked to accept has no quorum until they sign.
-    NewAndNeeded,
 }

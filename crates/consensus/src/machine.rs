@@ -330,8 +330,7 @@ impl Core {
 
     /// Whether it may report ready for the next committee, with the keys that have these fingerprints.
     pub fn can_pledge(&self, seat: NextSeat, keys: &[Hash]) -> bool {
-        let would_be_lost =
-            |open| self.restart.would_be_lost((seat, keys), open, &self.own, self.is_voting());
+        let would_be_lost = |open| self.restart.would_be_lost((seat, keys), open, &self.own);
         match self.standing() {
             _ if !self.is_live() || !self.restart.may_offer_id(self.height()) => false,
             _ if self.open.as_ref().is_some_and(would_be_lost) => false,
@@ -341,9 +340,11 @@ impl Core {
             | Standing::NotAMember => true,
             // Rule R11: only new keys end a stop for a copy. One that waits may yet find a copy.
             Standing::Twin | Standing::Waiting(_) | Standing::Claiming => seat != NextSeat::Kept,
-            Standing::CatchingUp | Standing::HeldBack | Standing::CutOff | Standing::OldVersion(_) | Standing::Stopping => {
-                false
-            }
+            Standing::CatchingUp
+            | Standing::HeldBack
+            | Standing::CutOff
+            | Standing::OldVersion(_)
+            | Standing::Stopping => false,
         }
     }
 

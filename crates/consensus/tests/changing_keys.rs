@@ -215,8 +215,8 @@ fn an_earlier_releases_empty_record_serves_no_seat_that_it_only_replays() {
 }
 
 /// A process whose home has `made` one key, and which has met a rival, passes the handover that seats
-/// `OTHER_KEY`. Returns whether it would have reported ready, and whether it votes in a stall.
-fn in_a_needed_new_seat(made: u32, has_heard_a_quorum: bool) -> (bool, bool) {
+/// `OTHER_KEY`. Returns whether it votes in a stall.
+fn in_a_needed_new_seat(made: u32, has_heard_a_quorum: bool) -> bool {
     let fingerprints = |id| vec![key(id).public().fingerprint()];
     let blocks = if has_heard_a_quorum { 4 } else { 0 };
     let mut process = Process::start(Process::before_handover(blocks), |start| {
@@ -225,26 +225,17 @@ fn in_a_needed_new_seat(made: u32, has_heard_a_quorum: bool) -> (bool, bool) {
     });
     process.pass(blocks, true);
     process.hear(ME, true, false, Vec::new());
-    let reports = process.core.can_pledge(NextSeat::NewAndNeeded, &fingerprints(OTHER_KEY));
     process.hand_over_to_key(OTHER_KEY);
     process.stall([(0, false), (1, false)]);
-    (reports, process.core.is_voting())
+    process.core.is_voting()
 }
 
 #[test]
 fn a_new_seat_with_no_id_resumes_a_stall_only_in_the_home_that_made_its_keys() {
-    assert_eq!(in_a_needed_new_seat(OTHER_KEY, true), (true, true));
+    assert!(in_a_needed_new_seat(OTHER_KEY, true));
     for (made, has_heard_a_quorum) in [(OTHER_KEY + 1, true), (ME, false)] {
-        let (_, votes) = in_a_needed_new_seat(made, has_heard_a_quorum);
+        let votes = in_a_needed_new_seat(made, has_heard_a_quorum);
         assert!(!votes, "key {made}");
-    }
-}
-
-#[test]
-fn before_version_5_a_needed_new_seat_reports_ready_only_if_it_will_vote() {
-    for (made, has_heard_a_quorum) in [(OTHER_KEY, true), (OTHER_KEY + 1, true), (ME, false)] {
-        let is_own = made == OTHER_KEY;
-        assert_eq!(in_a_needed_new_seat(made, has_heard_a_quorum), (is_own, is_own), "key {made}");
     }
 }
 

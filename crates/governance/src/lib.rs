@@ -5,7 +5,6 @@ mod assets;
 mod cached;
 mod candidacy;
 mod changes;
-mod colleagues;
 mod dead_end;
 mod encoding;
 mod forecast;
@@ -29,7 +28,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-pub use colleagues::Colleagues;
 pub use dead_end::DeadEnd;
 use keyturn_chain::control::{
     BlockSettings, Change, Control, Dropped, Refusal, Request, RetiredAccounts, Ruling,

@@ -56,11 +56,6 @@ impl Governance {
         self.new_seats().any(|(id, _)| id == validator)
     }
 
-    /// The protocol version of the committee for which validators report next.
-    pub fn coming_version(&self) -> ProtocolVersion {
-        self.rules_after(self.agenda.slot.as_ref().map(Slot::change)).0
-    }
-
     /// The validators to which the pending proposal gives a whole set of new keys, with those keys.
     pub fn new_seats(&self) -> impl Iterator<Item = (ValidatorId, &Keys)> {
         self.agenda.slot.iter().flat_map(Slot::new_seats)

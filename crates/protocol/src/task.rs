@@ -9,7 +9,7 @@ use keyturn_chain::{
 };
 use keyturn_consensus::NextSeat;
 use keyturn_crypto::Hash;
-use keyturn_governance::{Colleagues, Leaders, Seats, Succession, Summons};
+use keyturn_governance::{Leaders, Seats, Succession, Summons};
 use keyturn_ledger::{Batch, Bundle};
 
 use crate::{BatchRef, Block, Dialect, Peer};
@@ -116,9 +116,6 @@ impl Dating {
 pub struct Offer {
     pub control: Control,
     pub seat: NextSeat,
-    /// That of the committee for which it reports.
-    pub version: keyturn_crypto::ProtocolVersion,
-    pub colleagues: Option<Arc<Colleagues>>,
 }
 
 /// From the executor to the replica.

@@ -1,7 +1,7 @@
 //! When a process that has started may sign.
 //!
 //! Once the chain names an id for its validator, the rule in `seat` decides. Until then the seat is
-//! vacant, as every seat is before protocol version 5, and the rules in `vacancy` decide. Both draw on
+//! vacant, as at genesis and after a raise from below protocol version 5, and the rules in `vacancy` decide. Both draw on
 //! the `survey` of its peers.
 
 mod answer;
@@ -12,7 +12,7 @@ mod tenancy;
 mod vacancy;
 
 use keyturn_chain::{Height, Member, Occupant, SeatId, ValidatorId, Vote};
-use keyturn_crypto::{Hash, Rule};
+use keyturn_crypto::Hash;
 
 pub use self::answer::{Answer, Inquiry, Report, VerifiedAnswer};
 use self::seat::{Event, Stage};
@@ -350,10 +350,7 @@ impl Restart {
     /// Rule S5.
     pub fn claim(&self, open: &OpenHeight) -> Option<SeatClaim> {
         let (claims, previous) = match &self.regime {
-            Regime::Vacant(_) => {
-                let has_seats = open.committee().version.has(Rule::Seats);
-                (has_seats && self.warrant(open.height).is_some(), None)
-            }
+            Regime::Vacant(_) => (self.warrant(open.height).is_some(), None),
             Regime::Named(tenancy) => (tenancy.claims(), Some(tenancy.occupant.id)),
         };
         (claims && self.may_offer_id(open.height))
@@ -409,19 +406,15 @@ impl Restart {
     }
 
     /// Whether it would be held back in a stall, in its next seat with the keys of these fingerprints.
-    /// From protocol version 5 a new seat gets its id at the handover, and so is not.
+    /// A new seat gets its id at the handover, and so is not.
     pub fn would_be_lost(
         &self,
         (seat, keys): (NextSeat, &[Hash]),
         open: &OpenHeight,
         own: &OwnVotes,
-        is_voting: bool,
     ) -> bool {
         let Regime::Vacant(vacancy) = &self.regime else { return false };
-        let gets_id = seat != NextSeat::Kept && open.committee().version.has(Rule::Seats);
-        let is_needed = seat == NextSeat::NewAndNeeded && !is_voting;
-        (!gets_id && vacancy.provenance.are_strange(keys, open, own) == Some(true))
-            || (is_needed && vacancy.is_lost_in_new_seat(&self.found, own, keys))
+        seat == NextSeat::Kept && vacancy.provenance.are_strange(keys, open, own) == Some(true)
     }
 
     pub fn inquiry(&self) -> Inquiry {

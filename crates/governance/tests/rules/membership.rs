@@ -4,7 +4,7 @@ use keyturn_chain::control::view::{Ending, Stage};
 use keyturn_chain::control::{
     Applicant, Author, Change, Dropped, Membership, Proposal, Refusal, Request, Share,
 };
-use keyturn_chain::{Epochs, Height, ValidatorId, Weight, encode};
+use keyturn_chain::{ValidatorId, Weight, encode};
 use keyturn_governance::Governance;
 
 use crate::chain::*;
@@ -129,67 +129,4 @@ fn a_manifest_has_room_for_the_longest_proposal_of_every_member() {
     chain.propose(0, chain.terms(members(&applicants, &[], &[]))).unwrap();
     let grown = encode(&chain.governance).len() - before;
     assert!((64_000..Governance::MAX_MEMBER_BYTES).contains(&grown), "{grown}");
-}
-
-/// Of seven validators, the first `up` run. Two newcomers, 7 and 8, are approved and have not reported.
-fn with_two_newcomers(up: usize) -> Chain {
-    let validators = Vec::from_iter((0..7).map(|operator| (operator, 10)));
-    let mut chain = Chain::with_epochs(&validators, Epochs(40));
-    let applicants = [10, 10].map(|weight| chain.applicant(weight));
-    chain.nodes[up..].iter_mut().for_each(|node| node.up = false);
-    chain.pass(chain.terms(members(&applicants, &[], &[])));
-    chain
-}
-
-fn reaches_enough(chain: &Chain, reached: u32) -> bool {
-    let colleagues = chain.governance.colleagues(ValidatorId(7));
-    colleagues.is_none_or(|it| it.lacking(|id| id.0 < reached).is_empty())
-}
-
-/// Whether newcomer 7, with links to the first `reached` validators, would report before the cut-off.
-fn would_report(chain: &mut Chain, reached: u32) -> bool {
-    let mut would = false;
-    while chain.height() + 3 < Epochs(40).cut_off_for(Height(40)).0 {
-        chain.run_for(1);
-        would |= reaches_enough(chain, reached);
-    }
-    would
-}
-
-#[test]
-fn a_newcomer_that_has_not_reported_does_not_stand_in_for_a_ready_member_out_of_reach() {
-    assert!(!would_report(&mut with_two_newcomers(6), 5));
-    assert!(would_report(&mut with_two_newcomers(6), 6));
-    // Two that need each other do not wait for each other.
-    assert!(would_report(&mut with_two_newcomers(5), 5));
-}
-
-#[test]
-#[should_panic(expected = "it has no link to the other newcomer")]
-fn known_limit_before_version_5_newcomers_that_need_each_other_try_the_link_between_them() {
-    let mut chain = with_two_newcomers(5);
-    chain.nodes[8].up = true;
-    assert!(!would_report(&mut chain, 5), "it has no link to the other newcomer");
-}
-
-#[test]
-#[should_panic(expected = "its quorum needs a link that nobody has tried")]
-fn known_limit_before_version_5_a_member_that_reports_after_a_newcomer_counts_only_if_they_have_a_link()
- {
-    let mut chain = with_two_newcomers(5);
-    while !reaches_enough(&chain, 5) {
-        chain.run_for(1);
-    }
-    // Newcomer 7 reports with no link to member 5, which now starts. Newcomer 8 never does.
-    (chain.nodes[7].up, chain.nodes[5].up) = (true, true);
-    chain.run_for(30);
-    assert!(!chain.keyed().contains(&7), "its quorum needs a link that nobody has tried");
-}
-
-/// It cannot know that the other newcomer runs, and is only waiting for the same reason.
-#[test]
-#[should_panic(expected = "both wait")]
-fn known_limit_before_version_5_two_newcomers_need_no_link_to_a_member_that_they_could_do_without()
-{
-    assert!(would_report(&mut with_two_newcomers(6), 5), "both wait");
 }

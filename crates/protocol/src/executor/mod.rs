@@ -473,14 +473,8 @@ impl Executor {
         self.warned = unknown;
         let report = |id| self.reporter.report(governance, id, keyring, *newest_version);
         if let Some((id, control)) = validator.zip(validator.and_then(report)) {
-            let colleagues = governance.colleagues(id).map(Arc::new);
-            let seat = match governance.seats_anew(id) {
-                true if colleagues.is_some() => NextSeat::NewAndNeeded,
-                true => NextSeat::New,
-                false => NextSeat::Kept,
-            };
-            let version = governance.coming_version();
-            out(Output::Done(Done::Offer(crate::Offer { control, seat, version, colleagues })));
+            let seat = if governance.seats_anew(id) { NextSeat::New } else { NextSeat::Kept };
+            out(Output::Done(Done::Offer(crate::Offer { control, seat })));
         }
         if let Some(summons) =
             validator.and_then(|id| governance.summons(id, keyring, *newest_version))

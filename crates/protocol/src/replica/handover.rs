@@ -18,30 +18,16 @@ pub(super) struct Answers {
 }
 
 impl Replica {
-    pub(super) fn report_ready(&mut self, Offer { control, seat, version, colleagues }: Offer) {
-        let (core, peers) = (&self.cx.core, &self.cx.peers);
-        let Request::Ready(report) = &control.request else { return self.offer_own(control) };
-        let reaches = |id| peers.validator(id).is_some_and(|link| link.voting);
-        let lacking = colleagues.map(|it| it.lacking(reaches)).unwrap_or_default();
-        if version.has(keyturn_crypto::Rule::Seats) && core.seat_id().is_none() {
-            tracing::warn!(
-                "this node does not report ready, since protocol version {version} needs a newer signer"
-            );
-        } else if !core.can_pledge(seat, &report.keys) {
-            tracing::warn!(
+    pub(super) fn report_ready(&mut self, Offer { control, seat }: Offer) {
+        let core = &self.cx.core;
+        match &control.request {
+            Request::Ready(report) if !core.can_pledge(seat, &report.keys) => tracing::warn!(
                 standing = ?core.standing(),
                 record_lost = core.is_record_lost(),
                 keys = ?Vec::from_iter(report.keys.iter().map(ToString::to_string)),
                 "this node does not report ready, since it could not vote at the activation"
-            );
-        } else if !lacking.is_empty() {
-            tracing::warn!(
-                lacking = ?Vec::from_iter(lacking.iter().map(|id| id.0)),
-                "this node does not report ready yet, since it has links to too few validators \
-                 that vote; if that lasts, have them list this node, or add their addresses to `peers`"
-            );
-        } else {
-            self.offer_own(control);
+            ),
+            _ => self.offer_own(control),
         }
     }
 

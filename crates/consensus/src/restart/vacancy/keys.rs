@@ -31,7 +31,7 @@ impl Provenance {
     }
 
     /// Every vote takes all of the member's `keys`, so one fresh key is enough.
-    pub fn are_older(&self, keys: &[Hash]) -> bool {
+    fn are_older(&self, keys: &[Hash]) -> bool {
         !self.fresh.is_empty() && !keys.iter().any(|key| self.fresh.contains(key))
     }
 

@@ -1,4 +1,4 @@
-//! When a process may sign for a seat that has no id: the restart rules of protocol versions 1 to 4.
+//! When a process may sign for a seat that has no id.
 //!
 //! A disk that was rolled back can look intact, so every start takes this same path. If the chain
 //! moves, the node signs from a height that no earlier process can have reached. If the chain
@@ -190,11 +190,6 @@ impl Vacancy {
 
     fn keeps_mark(&self, found: &Findings) -> bool {
         self.began_lost || found.has_foreign_keys || found.survey.fresh_from.is_none()
-    }
-
-    /// Whether its record would be lost when a committee seats the keys with these fingerprints.
-    pub fn is_lost_in_new_seat(&self, found: &Findings, own: &OwnVotes, keys: &[Hash]) -> bool {
-        (own.is_lost() && self.keeps_mark(found)) || self.provenance.are_older(keys)
     }
 
     /// Forgets all that answers have shown, as a restart does.
