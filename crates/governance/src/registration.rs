@@ -68,13 +68,6 @@ impl Governance {
             || coming.any(|member| member.keys.get(key.scheme) == Some(key))
     }
 
-    /// The fingerprints of its registered and scheduled keys, except those of a replacement.
-    pub fn own_keys(&self, validator: ValidatorId) -> Vec<Hash> {
-        let given = self.agenda.slot.as_ref().and_then(|slot| slot.keys_for(validator));
-        let is_own = |key: &&PublicKey| given.is_none_or(|it| it.get(key.scheme) != Some(key));
-        self.keys_of(validator).filter(is_own).map(PublicKey::fingerprint).collect()
-    }
-
     /// `validator`'s keys in the upcoming committee, then those that wait to enter one.
     pub(crate) fn keys_of(&self, validator: ValidatorId) -> impl Iterator<Item = &PublicKey> {
         let scheduled = self.upcoming().member(validator).into_iter();

@@ -174,11 +174,6 @@ impl RemoteKeys {
         self.lease.strange().to_vec()
     }
 
-    /// Not while the signer has yet to hear that its guard is in doubt.
-    pub fn vouch_for(&self, keys: Vec<Hash>) -> Result<()> {
-        if self.trouble.is_some() { Ok(()) } else { self.lease.vouch_for(keys) }
-    }
-
     /// A validator's last address in the list is where it has voted, and any others are its standbys'.
     fn inherit_addresses(&mut self) {
         let own = self.home.learned_addresses();

@@ -1,7 +1,5 @@
 //! The thread that notices what the operator does: signals, edited files, a request to resume.
 
-mod vouching;
-
 use std::io::{ErrorKind, Read};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
@@ -12,15 +10,14 @@ use anyhow::Result;
 use keyturn_chain::ValidatorId;
 use keyturn_crypto::{Hash, Keyring};
 use keyturn_files::KeyFiles;
-use keyturn_protocol::executor::Shared;
-use keyturn_protocol::{Input, Standing, Status, wiring};
+use keyturn_protocol::{Input, Standing, wiring};
 use keyturn_signer::{Credential, Guarding, Lease, Restart};
 use keyturn_storage::{Log, Recovered};
+use keyturn_store::KnownKeys;
 use parking_lot::RwLock;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use self::vouching::Vouching;
-use super::inbox::{Command, Inbox};
+use super::inbox::Command;
 use super::post::Post;
 use super::record::SharedRecord;
 use super::reload::Reload;
@@ -36,7 +33,7 @@ pub struct Watch {
     signals: UnixStream,
     is_stopping: Arc<AtomicBool>,
     files: KeyFiles,
-    vouching: Vouching,
+    known: KnownKeys,
     /// Takes the place of the files, if the home names a signer.
     remote: Option<RemoteKeys>,
     usable: Arc<RwLock<Vec<Hash>>>,
@@ -63,7 +60,7 @@ impl Watch {
             signals,
             is_stopping,
             files: KeyFiles::new(home.keys()?),
-            vouching: Vouching::new(&home.data_dir()),
+            known: KnownKeys::beside(&home.data_dir()),
             remote: None,
             usable: Arc::default(),
             stands_by: Arc::default(),
@@ -136,37 +133,14 @@ impl Watch {
     pub fn strange_keys(&self) -> Vec<Hash> {
         match &self.remote {
             Some(remote) => remote.strange(),
-            None => self.vouching.list.strange(fingerprints(&self.keyring())),
-        }
-    }
-
-    /// Lists those of the `strange` keys that are found to be at work nowhere else.
-    fn vouch(
-        &mut self,
-        strange: &[Hash],
-        (validator, status, ledger): (ValidatorId, &Status, &Shared),
-        inbox: &Inbox,
-    ) -> Result<()> {
-        // This thread renews the lease, so it waits for no block.
-        let Some(applied) = ledger.try_read() else { return Ok(()) };
-        let Some(governance) = applied.as_ref().map(|it| it.state.governance()) else {
-            return Ok(());
-        };
-        let node = (validator, &status.standing, &self.keyring());
-        let claimed = vouching::claimed(strange, node, governance);
-        let height = governance.height().min(status.open_height.back(1));
-        drop(applied);
-        let Some(keys) = self.vouching.look(&claimed, height, inbox) else { return Ok(()) };
-        match &self.remote {
-            Some(remote) => remote.vouch_for(keys),
-            None => Ok(self.vouching.list.add(&keys)?),
+            None => self.known.strange(fingerprints(&self.keyring())),
         }
     }
 
     fn log_strange(&self, keys: &[Hash]) {
         let list = match self.remote {
             Some(_) => "its signer's signing.keys".to_owned(),
-            None => self.vouching.list.0.display().to_string(),
+            None => self.known.0.display().to_string(),
         };
         for key in keys {
             tracing::warn!("{list} lacks the key {key}, so that may have signed elsewhere");
@@ -197,8 +171,14 @@ impl Watch {
         self.signer_trouble.clone()
     }
 
-    pub fn run(mut self, mut reload: Reload, record: &SharedRecord, node: &Handle, post: &Post) -> Result<()> {
-        let Handle { store, view, ledger, archive, inbox, .. } = node;
+    pub fn run(
+        mut self,
+        mut reload: Reload,
+        record: &SharedRecord,
+        node: &Handle,
+        post: &Post,
+    ) -> Result<()> {
+        let Handle { store, view, archive, inbox, .. } = node;
         let (mut last_error, mut last_pledged) = (None, fingerprints(&self.keyring()));
         let (mut was_held_back, mut strange) = (false, self.strange_keys());
         loop {
@@ -238,11 +218,6 @@ impl Watch {
                     tracing::warn!(error, "ignoring a key file");
                     last_error = error;
                 }
-            }
-            if let Some(validator) = reload.in_force().validator
-                && let Err(error) = self.vouch(&strange, (validator, &status, ledger), inbox)
-            {
-                tracing::warn!(%error, "cannot list the keys");
             }
             let is_held_back = status.standing == Standing::HeldBack;
             if !std::mem::replace(&mut was_held_back, is_held_back) && is_held_back {
