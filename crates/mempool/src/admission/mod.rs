@@ -5,12 +5,12 @@
 //! ledger, and acts on [`Admission::take_outputs`] after every call.
 
 mod block_share;
+mod census;
 mod committed;
 mod delivery;
 mod gathering;
 mod holders;
 mod lookups;
-mod openings;
 mod reply;
 mod shares;
 #[cfg(test)]
@@ -26,11 +26,11 @@ use keyturn_chain::{Action, Genesis, Order, Transfer};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Admissibility, Place, Refusal, cost};
 
+pub use self::census::Census;
 pub use self::committed::Committed;
 use self::delivery::{Delivery, Moment};
 use self::gathering::Gathering;
 pub use self::lookups::{Lookups, Repeats, Unproved};
-pub use self::openings::{Census, OpeningRation};
 pub use self::reply::Reply;
 pub use self::shares::{Client, Places};
 use self::waiting::Waiting;
@@ -79,7 +79,6 @@ pub struct Admission {
     waiting: Waiting,
     delivery: Delivery,
     gathering: Gathering,
-    openings: OpeningRation,
     statuses: Option<Hash>,
     /// Why the replica is in no state to take transfers.
     unfit: Option<ApiError>,
@@ -91,7 +90,6 @@ impl Admission {
             waiting: Waiting::new(genesis.window_blocks),
             delivery: Delivery::default(),
             gathering: Gathering::default(),
-            openings: OpeningRation::new(genesis),
             statuses: None,
             unfit: Some(catching_up()),
         }
@@ -164,7 +162,7 @@ impl Admission {
                     .refuse_whole(tickets.into_iter().map(|it| (it, error.clone())));
             }
         };
-        let (mut fit, mut refused, mut verdicts) = (Vec::new(), Vec::new(), &verdicts[..]);
+        let (mut fit, refused, mut verdicts) = (Vec::new(), Vec::new(), &verdicts[..]);
         let mut denied = Vec::new();
         for (ticket, transfer) in tickets.into_iter().zip(transfers) {
             let own = verdicts
@@ -189,15 +187,8 @@ impl Admission {
             if !own.contains(&Admissibility::Fit) || self.waiting.is_on_offer(ticket) {
                 continue;
             }
-            if was_offered || self.openings.allows(&transfer) {
-                self.waiting.admit(ticket, own, now);
-                fit.push(transfer);
-            } else {
-                refused.push((
-                    Member { ticket, place: 0 },
-                    ErrorCode::Busy.because(openings::USED_UP),
-                ));
-            }
+            self.waiting.admit(ticket, own, now);
+            fit.push(transfer);
         }
         self.waiting.offer(fit, false);
         self.waiting.refuse(refused);
@@ -244,7 +235,6 @@ impl Admission {
             is_excused = window.block_share.adapt(&block.body, census, held, answered)
                 || window.grant.is_working_off
                 || self.delivery.has_halted(now, census.block_time);
-            self.openings.observe(census);
             self.waiting.logs_since = census.logs_since;
         }
         let moment = Moment { time: now, height: block.header.height };

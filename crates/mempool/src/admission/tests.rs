@@ -6,7 +6,7 @@ use keyturn_chain::{
     AccountId, Amount, Body, Epochs, Height, History, Life, Order, Outcome, Payment, Reason,
     Reference, Round, StoredHeader,
 };
-use keyturn_crypto::{Hash, Keys, ProtocolVersion, SignatureError, Signatures};
+use keyturn_crypto::{Hash, Keys, SignatureError, Signatures};
 
 use super::*;
 use crate::{Limits, Pending};
@@ -86,8 +86,6 @@ impl Entry {
         let census = Census {
             logs_since: None,
             height: Height::GENESIS,
-            version: ProtocolVersion::usual(),
-            accounts: 1,
             statuses: None,
             lanes: 4,
             block_time: Duration::from_millis(500),
@@ -141,7 +139,7 @@ impl Entry {
     /// Returns how many transfers are offered again.
     fn commit(&mut self, transfers: &[&Transfer]) -> usize {
         (self.census.height, self.now) = (self.census.height.next(), self.now + BLOCK_TIME);
-        self.census.accounts += transfers.iter().filter(|it| is_opening(it)).count() as u64;
+
         let block = block(self.census.height, transfers);
         self.admission.commit(self.now, &block, Some(self.census));
         self.take_offers()
@@ -630,37 +628,6 @@ fn of_a_request_that_does_not_fit_the_rest_is_turned_away_unchecked() {
     let call = entry.send(&[&pay(2, 5), &pay(3, 5)]);
     assert_eq!(entry.results(call), [(1, Err(ErrorCode::Busy))]);
     assert_eq!(entry.admit_all(), 1);
-}
-
-/// How many accounts a client opens in 20 s, if it sends 2,000 for every block.
-fn opened_by_a_flood(entry: &mut Entry) -> usize {
-    let one_block = |first: u128| {
-        let openings: Vec<_> = (first..first + 2000).map(opening).collect();
-        entry.send(&openings.iter().collect::<Vec<_>>());
-        entry.admit_all();
-        let taken = entry.offered.clone();
-        entry.commit(&taken.iter().collect::<Vec<_>>());
-        taken.len()
-    };
-    (0..80_000).step_by(2000).map(one_block).sum()
-}
-
-#[test]
-fn openings_are_rationed_until_the_chain_bounds_them() {
-    let mut entry = Entry::new();
-    entry.census.version = ProtocolVersion::FIRST;
-    entry.commit(&[]);
-    let opened = opened_by_a_flood(&mut entry);
-    assert!((19_900..=20_056).contains(&opened), "{opened}");
-    let call = entry.send(&[&opening(0), &opening(1), &opening(2), &pay(1, 5)]);
-    entry.census.accounts += 1000;
-    entry.commit(&[]);
-    assert_eq!(entry.admit_all(), 1, "what other nodes open counts too, and payments go on");
-    assert_eq!(entry.results(call), [0, 1, 2].map(|at| (at, Err(ErrorCode::Busy))));
-
-    entry.census.version = ProtocolVersion::V3;
-    entry.commit(&[&pay(1, 5)]);
-    assert_eq!(opened_by_a_flood(&mut entry), 80_000);
 }
 
 #[test]

@@ -7,7 +7,6 @@ use std::time::Duration;
 use keyturn_chain::control::{Control, Dropped, Ruling};
 use keyturn_chain::{AccountId, Genesis, Height, Transfer};
 use keyturn_ledger::{Admissibility, Admitting, Bundle, Refusal, State, cost};
-use keyturn_mempool::admission::{Census, OpeningRation};
 use keyturn_storage::ReferenceLog;
 
 use super::key_changes::KeyChanges;
@@ -40,8 +39,6 @@ pub(super) struct Forwarded {
     early_bytes: usize,
     /// Second tries count apart, so that they take nothing from what their peer sends now.
     spent: BTreeMap<(Peer, bool), Spent>,
-    /// A guest can forward openings, and so would get round the ration of admission.
-    openings: OpeningRation,
 }
 
 /// Forwarded transfers that have passed the gate, for any thread to verify.
@@ -118,7 +115,6 @@ impl Forwarded {
             early: Vec::new(),
             early_bytes: 0,
             spent: BTreeMap::new(),
-            openings: OpeningRation::new(genesis),
         }
     }
 
@@ -192,8 +188,6 @@ impl Forwarded {
                 _ => {}
             }
         }
-        self.openings.observe(Census::of(state));
-        fit.transfers.retain(|transfer| self.openings.allows(transfer));
         if fit != Bundle::default() {
             out(Done::Carry(fit));
         }
