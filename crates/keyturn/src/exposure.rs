@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use keyturn_api::{HoldersGroup, Holding, Supply};
+use keyturn_api::Supply;
 use keyturn_chain::control::AccountStatus::Frozen;
 use keyturn_chain::control::view::{GovernanceView, ProposalView};
 use keyturn_chain::{Amount, AssetCode, AssetId};
@@ -34,7 +34,7 @@ impl Exposure {
     }
 
     fn of(supply: &Supply, counts: impl Fn(&[Suite]) -> bool) -> Self {
-        let mut groups = groups(supply);
+        let mut groups = supply.holders.clone();
         groups.retain(|group| counts(&group.suites));
         let balance = |asset| {
             let own = groups.iter().filter(|group| group.asset == asset);
@@ -50,20 +50,6 @@ impl Exposure {
             supply: supply.total,
             other_assets: parts.filter(|part| part.balance.0 > 0).collect(),
         }
-    }
-}
-
-/// A node of release 0.3 lists no holders. It knows no retirement either, so the weakest one decides.
-fn groups(supply: &Supply) -> Vec<HoldersGroup> {
-    let group = |&Holding { suite, accounts, balance }: &Holding| HoldersGroup {
-        asset: AssetId::FIRST,
-        suites: vec![suite],
-        accounts,
-        balance,
-    };
-    match supply.holders.is_empty() {
-        true => supply.suites.iter().map(group).collect(),
-        false => supply.holders.clone(),
     }
 }
 

@@ -19,8 +19,8 @@ use zeroize::Zeroizing;
 
 use crate::{Claim, Credential, Guarded, Role};
 
-/// In order of preference. Release 0.3 speaks the second, which lacks [`Reply::TakenWithIds`].
-const PROTOCOLS: [&[u8]; 2] = [b"keyturn-signer/3", b"keyturn-signer/2"];
+/// That of release 0.4 and later.
+const PROTOCOL: &[u8] = b"keyturn-signer/3";
 /// The longest statement is an answer that shows a peer of release 0.2 all its votes of a long stall.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 
@@ -53,7 +53,7 @@ pub enum Request {
     } = 6,
     /// Also asks which keys would be missing after the signer's restart.
     ListWithLost = 7,
-    /// As `Sign`, with the fields behind a digest, or a vote's warrant. Release 0.3 ignores the second.
+    /// As `Sign`, with the fields behind a digest, or a vote's warrant.
     SignShown {
         keys: Vec<Hash>,
         message: Vec<u8>,
@@ -76,7 +76,7 @@ pub struct Doubts {
     pub strange: Vec<Hash>,
 }
 
-/// Release 0.3 reads these bytes as "the lease continues" and an empty list of votes.
+/// These bytes mean nothing any more, but release 0.4 expects them.
 pub const KEPT_PADDING: [u8; 5] = [1, 0, 0, 0, 0];
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -137,7 +137,7 @@ pub struct Listed {
 }
 
 pub fn tls() -> Result<Tls> {
-    Ok(Tls::new(PROTOCOLS.map(<[u8]>::to_vec).into())?)
+    Ok(Tls::new(vec![PROTOCOL.to_vec()])?)
 }
 
 trait Stream: Read + Write + Send {}
@@ -149,8 +149,6 @@ pub struct Link {
     stream: Box<dyn Stream>,
     /// The stream's, to set its timeout.
     socket: TcpStream,
-    /// Whether the far end knows of seat ids.
-    pub carries_ids: bool,
 }
 
 impl Link {
@@ -198,9 +196,8 @@ impl Link {
         }
         let exporter =
             connection.export_keying_material([0; 32], b"EXPORTER-keyturn-signer", None)?;
-        let carries_ids = connection.alpn_protocol() == Some(PROTOCOLS[0]);
         let stream = Box::new(StreamOwned::new(connection, socket.try_clone()?));
-        Ok((Self { stream, socket, carries_ids }, exporter))
+        Ok((Self { stream, socket }, exporter))
     }
 
     /// Sends `request`, and waits up to `timeout` for the reply.

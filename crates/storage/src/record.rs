@@ -42,7 +42,7 @@ pub struct Recovered {
     pub fresh_keys: Vec<Hash>,
     /// The keys at hand that it is not known to speak for.
     pub strange_keys: Vec<Hash>,
-    /// Those of the guard that signs for the node. A follower has none, nor has a signer of release 0.3.
+    /// Those of the guard that signs for the node. A follower has none.
     pub ids: Option<SeatIds>,
 }
 

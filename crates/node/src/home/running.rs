@@ -12,9 +12,6 @@ use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
 
 use super::{Home, HomeError};
 
-/// What release 0.3's `resume` writes, which names no block.
-const REQUEST_AT_ANY_BLOCK: &str = "\0";
-
 impl Home {
     fn lock_path(&self) -> PathBuf {
         self.data_dir().join("node.lock")
@@ -94,7 +91,7 @@ impl Home {
     }
 
     pub(crate) fn take_resume_request(&self, last_block: Checkpoint) -> bool {
-        let is_for_it = |at: String| at == last_block.to_string() || at == REQUEST_AT_ANY_BLOCK;
+        let is_for_it = |at: String| at == last_block.to_string();
         self.has_resume_request()
             && fs::read_to_string(self.resume_path()).is_ok_and(is_for_it)
             && self.remove_resume_request()

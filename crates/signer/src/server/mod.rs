@@ -203,7 +203,7 @@ impl Server {
                 self.metrics.count_refusal(reason);
                 Reply::Refused(format!("{error:#}"))
             });
-            let reply = if link.carries_ids { reply.with_ids() } else { reply };
+            let reply = reply.with_ids();
             if link.send(&reply).is_err() {
                 break;
             }
