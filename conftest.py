@@ -14,6 +14,6 @@ def pytest_collection_modifyitems(items):
             group += str(place % LIAR_GROUPS)
         elif "real_run" in item.fixturenames:
             group = "check"
-        elif "version_5_run" in item.fixturenames:
-            group = "check-version-5"
+        elif "short_run" in item.fixturenames:
+            group = "check-short"
         item.add_marker(pytest.mark.xdist_group(group))

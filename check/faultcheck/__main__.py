@@ -31,7 +31,6 @@ async def _run(args: argparse.Namespace) -> list[Stuck]:
         args.validators,
         args.machines,
         args.prune,
-        args.from_version,
         args.from_release,
     ) as net:
         with forger.running(net) as rival:
@@ -115,13 +114,6 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument("--round-trip-ms", type=int, default=0, help="between regions of --machines")
     run.add_argument("--prune", action="store_true", help="half of the nodes prune")
     run.add_argument("--rounds", type=int, default=1, help="how often each episode is played")
-    run.add_argument(
-        "--from-version",
-        type=int,
-        choices=(1, 4, 5, 6),
-        default=5,
-        help="1 rises to 4, 4 to 5, and 5 to 6",
-    )
     run.add_argument("--from-release", type=Path, help="an earlier `keyturn`, to upgrade from")
     run.add_argument("--gateway-rate", type=float, default=6, help="stories a second; 0 for none")
     watch = commands.add_parser("record", help="record a running network")
@@ -165,8 +157,6 @@ def main(argv: list[str] | None = None) -> int:
         most = (machines if args.machines else loopback).MAX_VALIDATORS
         if not 4 <= args.validators <= most:
             parser.error(f"--validators must be from 4 to {most} on these hosts")
-        if args.from_release and args.from_version != 4:
-            parser.error("--from-release needs --from-version 4")
         if args.gateway_rate < 0:
             parser.error("--gateway-rate must be 0 or more")
         if args.round_trip_ms and not args.machines:

@@ -39,12 +39,12 @@ def run(tmp_path_factory: pytest.TempPathFactory) -> Callable[..., Path]:
 
 @pytest.fixture(scope="session")
 def real_run(run: Callable[..., Path]) -> Path:
-    return run("--from-version", "1", "--gateway-rate", "0")
+    return run("--gateway-rate", "0")
 
 
 @pytest.fixture(scope="session")
-def version_5_run(run: Callable[..., Path]) -> Record:
-    return Record.load(run("--from-version", "4", "--rounds", "0", "--gateway-rate", "3"))
+def short_run(run: Callable[..., Path]) -> Record:
+    return Record.load(run("--rounds", "0", "--gateway-rate", "3"))
 
 
 @pytest.fixture(scope="session")

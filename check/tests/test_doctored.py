@@ -23,7 +23,7 @@ from faultcheck.judge import (
     version_4,
     version_5,
 )
-from faultcheck.judge.facts import Facts, Send, parse
+from faultcheck.judge.facts import Facts, parse
 from faultcheck.judge.verdicts import RULES, Rule, apply
 from faultcheck.record import (
     COMMIT_LIMIT_S,
@@ -35,7 +35,7 @@ from faultcheck.record import (
     Fault,
     Record,
 )
-from keyturn.accounts import AccountProof, StatementPage
+from keyturn.accounts import StatementPage
 from keyturn.blocks import Certificate, Evidence
 from keyturn.encoding import encode
 from keyturn.transfers import Transfer
@@ -569,33 +569,6 @@ def the_wiped_node_meets_nobody(r: Record) -> Record:
     return changed(r, tempted_node(r), args={"who": "node", "links": 0})
 
 
-def made_long_order(facts: Facts) -> Send:
-    return next(
-        send
-        for send in reversed(facts.sends)
-        if send.order.after and send.order.id in facts.by_id and "transfer" in send.exchange.args
-    )
-
-
-def moved(r: Record, height: Callable[[int], int]) -> Facts:
-    """Changes the height of a long order in the proved ledger."""
-    facts = Facts(r)
-    transfer = made_long_order(facts).order.id
-    entry = facts.by_id[transfer]
-    facts.by_id[transfer] = replace(entry, height=height(entry.height))
-    return facts
-
-
-@breaks(version_4.starts_at_its_height, "it came too early")
-def a_long_order_commits_under_version_3(r: Record) -> Facts:
-    return moved(r, lambda _: Facts(r).first_of_version(4) - 1)
-
-
-@breaks(version_4.starts_at_its_height, "it refused the order")
-def a_node_refuses_long_orders_in_version_4(r: Record) -> Record:
-    return failing(r, made_long_order(Facts(r)).exchange, 400, "needs_version4")
-
-
 @breaks(version_4.holders_sign_together, "paid without its holders")
 def one_holder_pays_alone(r: Record) -> Record:
     def halved(e: Exchange) -> Exchange:
@@ -614,37 +587,14 @@ def two_true_holders_are_refused(r: Record) -> Record:
     return failing(r, next(s for s in sends if s.transfer in facts.genuine).exchange, 400, "forged")
 
 
-@breaks(version_4.long_orders_take_turns, "it committed out of turn")
-def a_void_order_commits(r: Record) -> Facts:
-    return moved(r, lambda height: height + 1)
-
-
-@breaks(version_4.long_orders_take_turns, "it was its turn")
-def a_long_order_is_refused_in_its_turn(r: Record) -> Record:
-    """The order that waited for version 4 had its turn all along."""
-    facts = Facts(r)
-    before = facts.known.reached(facts.first_of_version(4) - 5)
-    early = (s.exchange for s in facts.sends if s.error == "needs_version4")
-    old = max((e for e in early if e.done < before), key=facts.own_height)
-    return failing(r, old, 400, "out_of_turn")
-
-
-@breaks(version_4.right_sent_records, "its record is")
-def a_sent_record_forgets_the_past(r: Record) -> Record:
-    old = last(r, "account")
-    proof = parse(AccountProof, old.answer["proof"])
-    forgetful = replace(proof, sent=replace(proof.sent_record, hash=bytes(32)))
-    return answering(r, old, proof=encode(forgetful).hex())
-
-
 @breaks(version_4.backup_pays_nothing_again, "did not find the first payment")
 def a_backup_pays_again(r: Record) -> Record:
     return answering(r, last(r, "restored"), again={"id": OTHER_HASH})
 
 
-@breaks(version_4.treasury_pays_once, "the voided draft")
-def a_void_draft_is_paid(r: Record) -> Record:
-    return answering(r, last(r, "treasury"), **{"voided draft": {"unpaid": []}})
+@breaks(version_4.treasury_pays_once, "the one holder's file")
+def one_holders_draft_is_paid(r: Record) -> Record:
+    return answering(r, last(r, "treasury"), **{"one holder's file": {"unpaid": []}})
 
 
 @breaks(version_4.treasury_pays_once, "it left")
@@ -754,7 +704,7 @@ def test_only_a_gap_on_a_failed_disk_is_no_pruning(
 
 
 def test_every_rule_has_a_doctored_record() -> None:
-    """Those of version 5 have theirs in `test_version_5_run.py` and `test_gateways.py`."""
+    """Those of version 5 have theirs in `test_short_run.py` and `test_gateways.py`."""
     later = {module.__name__ for module in (dates, handovers, seats, version_5)}
     later |= {it.__module__ for it in RULES if ".gateway_" in it.__module__}
     assert {rule for rule, _, _ in CASES} == {it for it in RULES if it.__module__ not in later}

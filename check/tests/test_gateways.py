@@ -26,8 +26,8 @@ def breaks(rule, words):
 
 
 @pytest.fixture(scope="module")
-def proved(version_5_run):
-    return Facts(version_5_run)
+def proved(short_run):
+    return Facts(short_run)
 
 
 class Copy:

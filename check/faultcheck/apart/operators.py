@@ -136,9 +136,9 @@ async def _change_everything(f: Faults, plan: Plan) -> None:
     await archive.damaged_store(f)
     await asyncio.gather(*(insist("key", "register", *h, "--scheme", "ml-dsa-65") for h in homes))
     await change(0, "--suite", "hybrid")
-    await change(2, "--protocol-version", 3)
+    await change(2, "--max-accounts", 2_000_000)
     async with restored_wallet(f):
-        await change(4, "--protocol-version", 4)
+        await change(4, "--protocol-version", 7)
     await until(lambda: f.tap.has_joint_accounts, REJOIN_LIMIT_S, "the joint accounts")
     for strike, rule in ((6, "frozen"), (7, "open")):
         began, height = now(), await change(strike, "--classical-accounts", rule)

@@ -75,8 +75,8 @@ def _wallet(net: Network, agent: str) -> Path:
 
 
 async def _open(net: Network, tap: Tap, number: int) -> Bank:
-    """The second bank's account is dated, if the network starts at a version that has those."""
-    wallet, is_dated = _wallet(net, AGENTS[number]), number == 1 and tap.genesis.version >= 5
+    """The second bank's account is dated."""
+    wallet, is_dated = _wallet(net, AGENTS[number]), number == 1
     made = await keyturn("account", "new", wallet, "--suite", "hybrid", *["--dated"] * is_dated)
     await keyturn("member", "key", "--from", wallet, "--no-publish")
     await keyturn("account", "open", wallet, "--from", "test:988", "--amount", FUNDS, *net.options)

@@ -1,4 +1,4 @@
-"""The changes of a run: two migrations, protocol versions, a freeze, and a late-key window."""
+"""The changes of a run: two migrations, a protocol version, a freeze, and a late-key window."""
 
 import asyncio
 import json
@@ -62,28 +62,10 @@ async def to_lattice(f: Faults) -> None:
     await activate_under_faults(f, alive[0], episodes.FAULTS)
 
 
-async def to_version_3(f: Faults) -> None:
-    await _raise_the_version(f, 3)
-
-
-async def to_version_4(f: Faults) -> None:
+async def to_version_7(f: Faults) -> None:
     async with restored_wallet(f):
-        await _raise_the_version(f, 4)
+        await _raise_the_version(f, 7)
         await await_rejoin(f.tap)
-    await until(lambda: f.tap.has_joint_accounts, REJOIN_LIMIT_S, "the joint accounts")
-
-
-async def to_version_5(f: Faults) -> None:
-    await until(lambda: f.tap.has_joint_accounts, REJOIN_LIMIT_S, "the joint accounts")
-    async with restored_wallet(f):
-        await _raise_the_version(f, 5)
-        await await_rejoin(f.tap)
-        # So that only a client's own care keeps it from repeating a payment of version 4.
-        await outlast_a_window(f)
-
-
-async def to_version_6(f: Faults) -> None:
-    await _raise_the_version(f, 6)
 
 
 async def outlast_a_window(f: Faults) -> None:

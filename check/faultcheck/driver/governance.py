@@ -57,8 +57,7 @@ async def activate_under_faults(f: Faults, node: int, choices: list[Episode]) ->
         await f.blocks(1)
     await _strike_at(f, await await_pending(f, node, "locked"), "activation", episode)
     await f.blocks(4)
-    if f.tap.version >= 5:
-        await _await_acceptance(f, node)
+    await _await_acceptance(f, node)
 
 
 async def _await_acceptance(f: Faults, node: int) -> None:

@@ -24,7 +24,7 @@ from .machines import Machines
 BLOCK_MS = 200
 EPOCH_BLOCKS = 10
 # Inside the window no body is pruned and no repeat is late, and the default one is longer than a run.
-PRUNING_WINDOW_BLOCKS = 300
+WINDOW_BLOCKS = 300
 
 
 async def init(
@@ -33,14 +33,12 @@ async def init(
     prune: bool,
     p2p: Callable[[int], str],
     api: Callable[[int], str],
-    version: int = 1,
     program: Path | None = None,
 ) -> None:
-    """Writes a network that starts at that protocol version, and lists those addresses for it."""
+    """Writes a network that lists those addresses for it."""
     shape = ["--validators", count, "--accounts", 1000, "--base-port", 7600]
-    shape += ["--protocol-version", version]
     pace = ["--block-ms", BLOCK_MS, "--epoch-blocks", EPOCH_BLOCKS]
-    window = ["--window-blocks", PRUNING_WINDOW_BLOCKS] if prune or version >= 4 else []
+    window = ["--window-blocks", WINDOW_BLOCKS]
     await tool(program or binary(), "localnet", "init", "--dir", directory, *shape, *pace, *window)
     (directory / "logs").mkdir(exist_ok=True)
     listing = json.loads((directory / "network.json").read_text())
@@ -104,9 +102,9 @@ class Network:
     def home_options(self, nodes: list[int]) -> list[object]:
         return [word for node in nodes for word in ("--home", self.home(node))]
 
-    async def found(self, version: int, release: Path | None) -> None:
+    async def found(self, release: Path | None) -> None:
         addresses = self.hosts.p2p, self.hosts.api
-        await init(self.directory, len(self.nodes), self._prune, *addresses, version, release)
+        await init(self.directory, len(self.nodes), self._prune, *addresses, release)
         self.outdated = dict.fromkeys(self.nodes, release) if release else {}
         for node in self.nodes:
             first = self.home(node).rename(self.directory / "first")
@@ -253,15 +251,13 @@ class Network:
         # Announced addresses would lead around the relays.
         discover = self.hosts.peer(0, 1) == self.hosts.p2p(1)
         text = config(validator, *own, [*peers, *strangers], discover)
-        # Release 0.3 knows no keepers.
-        keepers = [] if node in self.outdated else peers
-        text += history(validator, self._prune, keepers, self.hosts.api(0), bool(self.outdated))
+        text += history(validator, self._prune, peers, self.hosts.api(0), bool(self.outdated))
         (self.home(node) / "config.toml").write_text(text)
 
 
 @asynccontextmanager
 async def running(
-    directory: Path, count: int, machines: bool, prune: bool, version: int, release: Path | None
+    directory: Path, count: int, machines: bool, prune: bool, release: Path | None
 ) -> AsyncIterator[Network]:
     homes = [*(directory / f"node{node}" for node in range(count)), directory / "twin"]
     async with AsyncExitStack() as stack:
@@ -273,5 +269,5 @@ async def running(
         objects = await stack.enter_async_context(store.running(hosts.store()))
         net = Network(directory, homes, hosts, objects, prune)
         stack.callback(net.close)
-        await net.found(version, release)
+        await net.found(release)
         yield net

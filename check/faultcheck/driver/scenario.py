@@ -14,8 +14,8 @@ from .treasury import treasury
 
 # What ends each era's episodes.
 CHANGES: list[list[Episode]] = [
-    [archive.damaged_store, changes.to_hybrid, changes.to_version_3],
-    [changes.to_version_4, changes.freeze_and_thaw, changes.to_lattice],
+    [archive.damaged_store, changes.to_hybrid],
+    [changes.freeze_and_thaw, changes.to_lattice],
     [
         treasury,
         unstored_votes,
@@ -25,27 +25,22 @@ CHANGES: list[list[Episode]] = [
     ],
 ]
 
-
-# What a run of version 5 or later plays first, by the version that it starts at.
-UNDER_VERSION_5: list[Episode] = [changes.switch_short_handed, changes.late_repeats]
-OPENINGS: dict[int, list[Episode]] = {
-    4: [treasury, changes.to_version_5, *UNDER_VERSION_5],
-    5: [changes.outlast_a_window, *UNDER_VERSION_5],
-    6: [changes.outlast_a_window, *UNDER_VERSION_5],
-}
-BEFORE_VERSION_5 = (changes.to_version_3, changes.to_version_4)
+OPENINGS: list[Episode] = [
+    changes.outlast_a_window,
+    changes.switch_short_handed,
+    changes.late_repeats,
+]
 
 
 async def play(f: Faults, forger: Forger, rounds: int) -> None:
     """Plays each episode `rounds` times. With three rounds, each comes once in every era."""
-    if openings := OPENINGS.get(f.tap.genesis.version):
-        await f.back_up(f.net.nodes)
-        await await_rejoin(f.tap)
-        for opening in [changes.upgrade] * bool(f.net.outdated) + openings:
-            await _play(f, opening)
-        if rounds == 0:
-            await _end_early(f)
-            return
+    await f.back_up(f.net.nodes)
+    await await_rejoin(f.tap)
+    for opening in [changes.upgrade] * bool(f.net.outdated) + OPENINGS:
+        await _play(f, opening)
+    if rounds == 0:
+        f.tap.report(0, "no_migrations", {}, now(), {})
+        return
     playable = [*episodes.FAULTS, *episodes.TASKS, follow_payments, signer_failover]
     playable += episodes.NEED_DISKS if f.net.hosts.disks else []
     shuffled = f.random.sample(playable, len(playable))
@@ -56,28 +51,17 @@ async def play(f: Faults, forger: Forger, rounds: int) -> None:
             for episode in [*shuffled[(era + turn) % 3 :: 3], storm]:
                 await _play(f, episode)
         for ending in endings:
-            if not openings or ending not in BEFORE_VERSION_5:
-                await _play(f, ending)
+            await _play(f, ending)
     if f.net.hosts.disks:
         await _play(f, power_cut_with_signers)
-    if f.tap.genesis.version == 5:
-        # This comes late, so that version 5 has all three eras. A run from 4 plays the rest on it too.
-        await _play(f, changes.to_version_6)
-        await _play(f, storm)
+    # This comes late, so that the version of a new network has all three eras.
+    await _play(f, changes.to_version_7)
+    await _play(f, storm)
     if f.net.prunes(f.net.archivers[0]):
         # By now the store has the nodes' only copy, so they must mend it from another node.
         await _play(f, archive.damaged_store)
     await _play(f, archive.inspect_the_store)
     await _play(f, forger.tempt)
-
-
-async def _end_early(f: Faults) -> None:
-    """From version 5, there is still one migration under that version, and one under the next."""
-    if f.tap.genesis.version == 5:
-        for change in (changes.to_hybrid, changes.to_version_6, changes.to_lattice):
-            await _play(f, change)
-    else:
-        f.tap.report(0, "no_migrations", {}, now(), {})
 
 
 async def _play(f: Faults, episode: Episode) -> None:

@@ -1,4 +1,4 @@
-"""Episodes for what the command line does from protocol version 4."""
+"""Episodes for wallets' backups and joint accounts."""
 
 import asyncio
 import shutil
@@ -27,7 +27,6 @@ async def restored_wallet(f: Faults) -> AsyncIterator[None]:
     invoice = ("transfer", "--to", "test:990", "--amount", 7, "--reference", "INV-1", *network)
     first = await keyturn(*invoice, "--from", wallet)
     yield
-    # A stranger's payment fixes the start of the account's sent record.
     await keyturn("transfer", "--from", "test:991", "--to", wallet, "--amount", 1, *network)
     began, again = now(), await attempt(*invoice, "--from", backup)
     args = {"payer": payer, "rest": FUNDS - 7 + 1}
@@ -61,8 +60,6 @@ async def treasury(f: Faults) -> None:
     async def submit(name: str) -> dict[str, Any]:
         return await attempt("payment", "submit", folder / name, *network)
 
-    # Version 4 voids a draft that another has overtaken, and version 5 pays it.
-    pays_rival = f.tap.version >= 5
     single = ("--to", receiver, "--amount", 1, "--reference")
     await draft("rows", folder / "rows.csv")
     await draft("rival", *single, "RIVAL-1")
@@ -76,7 +73,7 @@ async def treasury(f: Faults) -> None:
         await asyncio.wait_for(submit("rows"), f.random.uniform(0.05, 0.6))
     async with f.down(f.outage, f.pick(f.spare)):
         steps["file"] = await submit("rows")
-        steps["second draft" if pays_rival else "voided draft"] = await submit("rival")
+        steps["second draft"] = await submit("rival")
         await draft("keys", "--new-keys", new)
         await sign("keys", ann, bob, ann)
         steps["new holders"] = await submit("keys")
@@ -87,7 +84,7 @@ async def treasury(f: Faults) -> None:
         steps["last payment"] = await submit("last")
     await await_rejoin(f.tap)
     steps["file again"] = await submit("rows")
-    rest = FUNDS - ROWS * (ROWS + 1) // 2 - 1 - pays_rival
+    rest = FUNDS - ROWS * (ROWS + 1) // 2 - 2
     f.tap.report(0, "treasury", {"payer": payer, "rest": rest}, began, steps)
     await _prove_balance(f, payer)
 

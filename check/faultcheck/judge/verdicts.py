@@ -74,10 +74,7 @@ RULES: list[Rule] = [
     anchors.forger_misleads_nobody,
     version_3.owner_returns,
     money.follows_once,
-    version_4.starts_at_its_height,
     version_4.holders_sign_together,
-    version_4.long_orders_take_turns,
-    version_4.right_sent_records,
     version_4.backup_pays_nothing_again,
     version_4.treasury_pays_once,
     archives.votes_without_its_store,
@@ -110,6 +107,9 @@ RULES: list[Rule] = [
     nodes.answers_are_current,
     gateway_reads.answers_are_current,
 ]
+# These numbers were those of rules about protocol version 4.
+UNUSED = (46, 48, 49)
+NUMBERS = [number for number in range(1, len(RULES) + len(UNUSED) + 1) if number not in UNUSED]
 TIMED: set[Rule] = {
     progress.resumes_in_time,
     progress.stops_in_time,
@@ -123,7 +123,7 @@ TIMED: set[Rule] = {
 
 
 def apply(rule: Rule, facts: Facts) -> Tally:
-    tally = Tally(f"{RULES.index(rule) + 1:2}. {rule.__doc__}")
+    tally = Tally(f"{NUMBERS[RULES.index(rule)]:2}. {rule.__doc__}")
     rule(facts, tally)
     return tally
 

@@ -4,10 +4,7 @@ import asyncio
 from dataclasses import replace
 from random import Random
 
-from keyturn.accounts import AccountProof
-from keyturn.encoding import decode
-from keyturn.sent import link
-from keyturn.transfers import Order, Outcome, Pay, Transfer
+from keyturn.transfers import Order, Pay, Transfer
 
 from .payments import Payments
 from .tap import Tap
@@ -27,55 +24,32 @@ class LongOrders:
 
     async def send(self) -> None:
         """Ends, with every payment made, once the load does."""
-        if self._tap.version < 4:
-            await self._wait_for_the_version()
-        stories = [self._outwait_a_stranger, self._rivals, self._both_ways, self._overtaken]
-        stories += [self._row]
+        stories = [self._outwait_a_stranger, self._rivals, self._both_ways, self._row]
         while not self._payments.is_over:
             for story in self._random.sample(stories, len(stories)):
-                await story(await self._record())
+                await story()
                 await self._payments.send_once(self._random.choice(self._signed))
                 await asyncio.sleep(PAUSE_S)
                 if self._payments.is_over:
                     return
 
-    async def _wait_for_the_version(self) -> None:
-        """The order names the account's earlier entries, and is sent until version 4 takes it."""
-        await self._payments.pay(self._order())
+    async def _outwait_a_stranger(self) -> None:
         order = self._order()
-        transfer = self._long(order, await self._record())
-        while self._tap.version < 4 and not self._payments.is_over:
-            await self._payments.send_once(transfer)
-            await asyncio.sleep(PAUSE_S)
-        if self._tap.version < 4:
-            # The order was drafted before the wait, and may have expired since.
-            await self._payments.pay(replace(order, last_valid=self._last_valid()))
-        else:
-            await self._race([transfer])
-
-    async def _outwait_a_stranger(self, after: bytes) -> None:
-        order = self._order()
-        attempts = [self._long(order, after) for _ in range(2)]
+        attempts = [self._long(order) for _ in range(2)]
         await self._payments.give(self._account)
         await self._race(attempts)
 
-    async def _rivals(self, after: bytes) -> None:
-        await self._race([self._long(self._order(), after) for _ in range(3)])
+    async def _rivals(self) -> None:
+        await self._race([self._long(self._order()) for _ in range(3)])
 
-    async def _both_ways(self, after: bytes) -> None:
+    async def _both_ways(self) -> None:
         order = self._order()
-        await self._race([self._long(order, after), self._payments.sign(order)])
+        await self._race([self._long(order), self._payments.sign(order)])
+        await self._race([self._long(self._order()), self._payments.sign(self._order())])
 
-    async def _overtaken(self, after: bytes) -> None:
-        await self._race([self._long(self._order(), after), self._payments.sign(self._order())])
-
-    async def _row(self, after: bytes) -> None:
-        """Each bulk names the hash that the one before leaves. They race, and then go in order."""
-        row = []
-        for _ in range(3):
-            row.append(self._long(Order.bulk(self._orders(3)), after))
-            for member in row[-1].order.members():
-                after = link(after, member.id, member.reference, Outcome())
+    async def _row(self) -> None:
+        """Three bulks race, and then go in order."""
+        row = [self._long(Order.bulk(self._orders(3))) for _ in range(3)]
         await asyncio.gather(*map(self._payments.insist, reversed(row)))
         for transfer in row:
             await self._race([transfer])
@@ -86,20 +60,8 @@ class LongOrders:
         for transfer, ending in zip(attempts, endings, strict=True):
             for order in () if ending in OUTCOMES else transfer.order.members():
                 # The chain still holds the reference, should the order have had its outcome.
-                while (
-                    await self._payments.insist(self._long(order, await self._record()))
-                    not in OUTCOMES
-                ):
+                while await self._payments.insist(self._long(order)) not in OUTCOMES:
                     await asyncio.sleep(PAUSE_S)
-
-    async def _record(self) -> bytes:
-        """The hash of the account's sent record, after every outcome that the recorder has seen."""
-        since, args = self._tap.acknowledged, {"account": self._account.hex()}
-        while True:
-            read = await self._tap.ask(self._random.choice(self._tap.nodes), "account", args)
-            if read.ok and read.answer["height"] >= since:
-                return decode(AccountProof, bytes.fromhex(read.answer["proof"])).sent_record.hash
-            await asyncio.sleep(0.1)
 
     def _last_valid(self) -> int:
         return self._tap.height + self._tap.genesis.window_blocks // 2
@@ -113,9 +75,7 @@ class LongOrders:
     def _order(self) -> Order:
         return self._orders(1)[0]
 
-    def _long(self, order: Order, after: bytes) -> Transfer:
+    def _long(self, order: Order) -> Transfer:
         last_valid = self._tap.height + LIFE_WINDOWS * self._tap.genesis.window_blocks
-        is_logged = self._tap.version >= 5
-        order = replace(order, after=None if is_logged else after, long=is_logged)
-        self._signed.append(self._payments.sign(replace(order, last_valid=last_valid)))
+        self._signed.append(self._payments.sign(replace(order, long=True, last_valid=last_valid)))
         return self._signed[-1]

@@ -134,17 +134,9 @@ class Payments:
         await asyncio.gather(*(self.insist(Transfer(order, forgery)) for forgery in forgeries))
 
     async def _overlapping_bulks(self, order: Order) -> None:
-        """Each payment races in two bulks, and one also alone and one against a rival.
-
-        Before version 3 a bulk is sent once, to be refused.
-        """
+        """Each payment races in two bulks, and one also alone and one against a rival."""
         references = (self._random.randbytes(16) for _ in range(self._random.randint(2, BULK_SIZE)))
         orders = [replace(order, reference=r, action=self._action()) for r in references]
-        if self._tap.version < 3:
-            body = {"transfers": [encode(self.sign(Order.bulk(orders))).hex()]}
-            await self._tap.ask(self._node(), "submit", body)
-            await self._pay_all(orders)
-            return
         rival = replace(orders[0], action=self._action())
         shuffled = self._random.sample([rival, *orders[1:]], len(orders))
         bulks = [Order.bulk(orders), self._renewed(Order.bulk(shuffled))]

@@ -73,24 +73,12 @@ def _pay_by_long_orders(
     payments.begin(LongOrders(tap, payments, signer.keys.account_id, random).send())
 
 
-async def _reaches(tap: Tap, payments: Payments, version: int) -> bool:
-    """Whether a block of that version commits before the load ends."""
-    while not payments.is_over:
-        if tap.has_reached(version):
-            return True
-        await asyncio.sleep(0.1)
-    return False
-
-
 async def _repeat_late(tap: Tap, payments: Payments, opener: Opener, random: Random) -> None:
-    if await _reaches(tap, payments, 5):
-        dated, payments.signers[dated] = await opener.dated(tap)
-        await Repeats(tap, payments, dated, random).send()
+    dated, payments.signers[dated] = await opener.dated(tap)
+    await Repeats(tap, payments, dated, random).send()
 
 
 async def _add_joint_accounts(tap: Tap, payments: Payments, opener: Opener, random: Random) -> None:
-    if not await _reaches(tap, payments, 4):
-        return
     for number, suites in enumerate(BOARDS):
         payments.add(await opener.joint(tap, f"board{number}", suites, random))
     _pay_by_long_orders(

@@ -1,11 +1,11 @@
-"""A short run across the raise to protocol version 5. Each of its rules fails on a doctored copy."""
+"""A short run with no migration. Each rule about references, seats and handovers fails on a doctored copy."""
 
 from dataclasses import replace
 
 import pytest
 from test_doctored import answering, changed, failing, last, with_fault, without
 
-from faultcheck.judge import chain, dates, handovers, money, seats, version_4, version_5
+from faultcheck.judge import chain, dates, handovers, money, seats, version_5
 from faultcheck.judge.candidacies import replay
 from faultcheck.judge.facts import Facts, parse
 from faultcheck.judge.verdicts import apply
@@ -13,12 +13,12 @@ from keyturn.accounts import AccountProof
 from keyturn.controls import Accept, Decline, Notice, Ready, Seat, Unchanged
 from keyturn.encoding import encode
 from keyturn.log import LogProof
-from keyturn.profiles import Floor, Lasting, Rise
+from keyturn.profiles import Floor, Rise
 
 
 @pytest.fixture(scope="module")
-def record(version_5_run):
-    return version_5_run
+def record(short_run):
+    return short_run
 
 
 @pytest.fixture
@@ -48,13 +48,10 @@ def with_memory(record, is_chosen, memory):
     return answering(record, read, proof=encode(doctored).hex())
 
 
-@pytest.mark.parametrize(
-    ("form", "shift", "words"), [("after", 0, "a void draft woke"), ("long", -1, "too early")]
-)
-def test_an_order_commits_under_the_wrong_version(facts, form, shift, words):
-    transfer = next(it for it in facts.by_id if getattr(facts.orders[it], form))
-    facts.by_id[transfer] = replace(facts.by_id[transfer], height=facts.first_of_version(5) + shift)
-    assert fails(version_5.starts_at_its_height, facts, words)
+def test_a_draft_of_version_4_commits(facts):
+    transfer = next(it for it in facts.by_id if facts.orders[it].long)
+    facts.orders[transfer] = replace(facts.orders[transfer], long=False, after=bytes(32))
+    assert fails(version_5.starts_at_its_height, facts, "a void draft woke")
 
 
 def test_a_node_refuses_the_new_forms(record, facts):
@@ -99,11 +96,6 @@ def test_a_fresh_payment_is_called_too_old(record, facts):
     )
 
 
-def test_the_activation_forgets_a_sent_record(record):
-    doctored = with_memory(record, lambda it: it.profile and it.sent_record.count, Lasting(None))
-    assert fails(version_4.right_sent_records, doctored, "its record is")
-
-
 def edit_controls(facts, kind, edit):
     """Gives `edit` each message with that kind of request or word, for a list to put in its place."""
 
@@ -134,7 +126,7 @@ def takeover(facts):
 def locking(record):
     """The polls can miss the few blocks for which the proposal was locked."""
     candidacy = takeover(Facts(record))
-    pending = {"state": "locked", "suite": "ed25519", "version": 5, "action": "set parameters"}
+    pending = {"state": "locked", "suite": "ed25519", "version": 6, "action": "set parameters"}
     pending |= {"proposal": candidacy.locked.hex(), "activation_height": candidacy.first_height}
     return answering(record, last(record, "schedule"), pending=pending)
 
@@ -148,7 +140,7 @@ def test_a_proposal_locks_with_no_reports(record):
 def test_an_accepted_migration_is_postponed(record):
     view = last(locked := locking(record), "schedule")
     doctored = answering(locked, view, pending=view.answer["pending"] | {"suite": "ml-dsa-65"})
-    assert fails(chain.activates_as_locked, doctored, "it locked ('ml-dsa-65', 5), but")
+    assert fails(chain.activates_as_locked, doctored, "it locked ('ml-dsa-65', 6), but")
 
 
 def test_a_whole_run_has_one_era(record):
