@@ -166,7 +166,7 @@ A displaced node now counts as back only once it stands by. Seed 13001986 of the
 ## Two clocks that were wrong alike
 
 Seed 13015768 drew, by chance, two clocks that were both 3.7 hours fast and within 2 s of each other. They weighed 8 of 23 and were the median, so they gave the common time.
-The chain was at version 1, where [payments wait](../docs/guarantees.md#dates-before-version-5) while the time climbs by two minutes a block. One expired in the calm, which demanded what that version does not promise.
+The chain was at version 1, where payments wait while the time climbs by two minutes a block. One expired in the calm, which demanded what that version does not promise.
 The calm now lets such a climb end before it makes its demand. It waits only while wrong clocks weigh a third, an honest node holds payments, and the time is ahead of the true one and still rising by whole steps. No payment is excused afterwards.
 
 ## Where a seed's time goes

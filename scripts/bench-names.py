@@ -118,8 +118,8 @@ def run_caller(load: Load, rate: float, seconds: float) -> list[tuple[float, str
     return asyncio.run(call(load, rate, seconds))
 
 
-def keyturn(words: str) -> Any:
-    done = subprocess.run(["keyturn", "--json", *words.split()], capture_output=True, check=False)
+def keyturn(words: str, program: str = "keyturn") -> Any:
+    done = subprocess.run([program, "--json", *words.split()], capture_output=True, check=False)
     if done.returncode:
         raise SystemExit(f"{words}: {done.stdout.decode():.500}")
     return json.loads(done.stdout)
@@ -188,13 +188,16 @@ def start_network(args: argparse.Namespace, stack: ExitStack) -> list[str]:
     """Gives the URLs by which the gateway reaches it. Its epochs are too short to limit an account."""
     stack.callback(keyturn, "localnet down --dir net")
     shape = f"--validators {args.validators} --accounts 4 --base-port {args.base_port}"
-    keyturn(f"localnet up --dir net {shape} --protocol-version {5 if args.upgraded else 6}")
+    version, program = (5, os.environ["KEYTURN_RELEASE_0_4"]) if args.upgraded else (6, "keyturn")
+    keyturn(f"localnet up --dir net {shape} --protocol-version {version}", program)
     nodes = [it["api"] for it in json.loads(Path("net/network.json").read_text())["validators"]]
     if args.upgraded:
         proposal = keyturn("schedule propose --home net/node0 --protocol-version 6")["proposal"]
         for node in range(1, args.validators):
             keyturn(f"schedule approve --home net/node{node} --proposal {proposal}")
         keyturn(f"schedule wait --node {nodes[0]} --proposal {proposal}")
+        keyturn("localnet down --dir net")
+        keyturn("localnet up --dir net")
     if args.slow_node:
         (relay := Process(target=relay_slowly, args=(nodes[0], args.base_port + 92))).start()
         stack.callback(relay.kill)
@@ -234,7 +237,11 @@ def main() -> None:
     parser.add_argument("--per-message", type=int, default=1, help="transactions in a pacs.008")
     parser.add_argument("--validators", type=int, default=4)
     parser.add_argument("--dated", action="store_true", help="pay from a dated account")
-    parser.add_argument("--upgraded", action="store_true", help="raise it from protocol version 5")
+    parser.add_argument(
+        "--upgraded",
+        action="store_true",
+        help="raise it from protocol version 5, with KEYTURN_RELEASE_0_4",
+    )
     parser.add_argument("--slow-node", action="store_true", help="one answers 0.8 s late")
     parser.add_argument("--proxy", action="store_true", help="reach one node, through nginx")
     parser.add_argument("--base-port", type=int, default=7600, help="it takes 100 ports")

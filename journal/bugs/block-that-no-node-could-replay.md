@@ -19,4 +19,4 @@ Admission refuses a bulk of that shape. It asks settlement's own rule whether an
 
 **Tests.** All three failed before the fix.
 `every_block_that_a_leader_makes_is_replayed_redone_and_audited_alike` and `what_admission_calls_fit_gets_an_outcome_alone_and_together_keeps_the_limits` draw dated and lasting members under low limits.
-`the_node_starts_again_with_every_receipt_and_passes_an_audit` starts a home that 0.4.0 had stopped. `known_limit_before_version_6_no_block_passes_the_limit_on_the_log` is expected to fail.
+`the_node_starts_again_with_every_receipt_and_passes_an_audit` starts a home that 0.4.0 had stopped. `only_from_version_6_no_block_passes_the_limit_on_the_log` is expected to fail.

@@ -14,4 +14,4 @@ The node now shows the report beside its digest, and the signer checks that the 
 
 **No fix before version 4.** There the chain takes only a signature on the whole proposal, and released nodes would reject a block that took any other. The short form is itself the fix, and needs that version.
 
-**Expected to fail:** `known_limit_before_version_4_a_token_can_propose_several_applicants`.
+**Expected to fail:** `only_from_version_4_a_token_can_propose_several_applicants`.

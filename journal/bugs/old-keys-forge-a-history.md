@@ -11,4 +11,4 @@ Only knowledge from outside the history can part them, and that is a checkpoint 
 **No fix for the second, in those versions.** The forger's registration is just what the laggard's would be. Released nodes apply it, so a node that refused it would split from them, and change the verdicts of old blocks.
 [Version 3](../version-3-governance.md) closes it with a window.
 
-**Expected to fail:** `known_limit_a_verifier_with_no_anchor_refuses_a_forgers_receipt`, `known_limit_before_version_3_a_forger_of_ed25519_cannot_take_a_laggards_seat`.
+**Expected to fail:** `known_limit_a_verifier_with_no_anchor_refuses_a_forgers_receipt`, `only_from_version_3_a_forger_of_ed25519_cannot_take_a_laggards_seat`.

@@ -17,4 +17,4 @@ From [version 6](../version-6.md) the chain makes the same check at the proposal
 
 **Why nodes cannot close it on earlier versions.** From the lock-in to the activation nothing can stop the change, and the chain settles every opening that the old limit allows, from any lane.
 Honest nodes could refuse such openings, but one faulty validator would bring them in, and banks would be refused what the rules in force give them.
-To refuse every lower limit that openings could overbook would refuse all of them. `known_limit_before_version_6_openings_before_a_lower_limit_leave_each_bank_its_quota` shows it.
+To refuse every lower limit that openings could overbook would refuse all of them. `only_from_version_6_openings_before_a_lower_limit_leave_each_bank_its_quota` shows it.

@@ -22,7 +22,10 @@ RELEASE, OLDEST_LIVE = os.environ.get("KEYTURN_RELEASE_0_4"), 6
 
 
 class LocalNetwork:
-    """With `release`, 0.4.1 makes the network and runs its nodes and commands, until `upgrade`."""
+    """With `release`, 0.4.1 makes the network and runs its nodes and commands, until `upgrade`.
+
+    It also runs the nodes of any network below protocol version 6.
+    """
 
     def __init__(
         self,
@@ -32,9 +35,11 @@ class LocalNetwork:
         window_blocks: int = 200,
         release: bool = False,
     ) -> None:
-        if release and not RELEASE:
+        is_old = release or (version or OLDEST_LIVE) < OLDEST_LIVE
+        if is_old and not RELEASE:
             pytest.skip("needs release 0.4.1, in KEYTURN_RELEASE_0_4")
         self.directory, self.binary = directory, RELEASE if release else BINARY
+        self.nodes_binary = RELEASE if is_old else BINARY
         self.run(
             "localnet",
             "init",
@@ -60,7 +65,11 @@ class LocalNetwork:
     ) -> subprocess.CompletedProcess[str]:
         usual = {"KEYTURN_NETWORK": "net/network.json", "XDG_STATE_HOME": str(self.directory)}
         return subprocess.run(
-            [self.binary, "--json", *map(str, arguments)],
+            [
+                self.nodes_binary if arguments[0] == "localnet" else self.binary,
+                "--json",
+                *map(str, arguments),
+            ],
             cwd=self.directory,
             env={name: it for name, it in (usual | environment).items() if it is not None},
             capture_output=True,
@@ -98,7 +107,7 @@ class LocalNetwork:
         if self.run("schedule", "show", "--node", self.urls[0])["version"] < OLDEST_LIVE:
             self.enact(f"--protocol-version={OLDEST_LIVE}")
         self.localnet("down")
-        self.binary = BINARY
+        self.binary = self.nodes_binary = BINARY
         self.localnet("up")
 
     def client(self, **options) -> Client:

@@ -244,7 +244,7 @@ fn a_step_is_known_to_erase_a_claim_just_when_it_would() {
 /// The forger is played by using the laggard's own private key.
 #[test]
 #[should_panic(expected = "the forger has the seat")]
-fn known_limit_before_version_3_a_forger_of_ed25519_cannot_take_a_laggards_seat() {
+fn only_from_version_3_a_forger_of_ed25519_cannot_take_a_laggards_seat() {
     let mut chain = Chain::hybrid(9);
     chain.run_for(300);
     assert!(!chain.keyed().contains(&9));

@@ -134,7 +134,7 @@ fn from_version_4_a_long_report_is_signed_by_its_digest() {
 /// Some tokens sign at most 16,000 bytes, and so can sign such a proposal only by its digest.
 #[test]
 #[should_panic(expected = "the proposal must be signed whole")]
-fn known_limit_before_version_4_a_token_can_propose_several_applicants() {
+fn only_from_version_4_a_token_can_propose_several_applicants() {
     let mut chain = Chain::hybrid(10);
     chain.enact(VERSION_3);
     let add = (0..4).map(|_| chain.applicant(1)).collect();

@@ -72,7 +72,7 @@ fn stolen_keys_cannot_take_back_the_approval_of_their_replacement() {
 
 #[test]
 #[should_panic(expected = "the stolen keys stay")]
-fn known_limit_before_version_6_stolen_keys_cannot_stop_their_replacement() {
+fn only_from_version_6_stolen_keys_cannot_stop_their_replacement() {
     a_thief_cancels(V5);
 }
 
@@ -119,7 +119,7 @@ fn known_limit_a_key_rotates_beside_a_failing_proposal_to_remove_its_owner() {
 
 #[test]
 #[should_panic(expected = "the rotation waits for the proposal")]
-fn known_limit_before_version_6_a_key_rotates_beside_a_failing_proposal() {
+fn only_from_version_6_a_key_rotates_beside_a_failing_proposal() {
     rotate_beside_a_failing_proposal(V5, any_change());
 }
 
@@ -161,7 +161,7 @@ fn a_member_that_declines_its_rotation_keeps_its_key_and_holds_up_no_other() {
 
 #[test]
 #[should_panic(expected = "the lost key is in force")]
-fn known_limit_before_version_6_a_declined_rotation_takes_no_effect() {
+fn only_from_version_6_a_declined_rotation_takes_no_effect() {
     decline_a_rotation(V5);
 }
 
@@ -185,6 +185,6 @@ fn a_key_that_is_registered_after_the_cut_off_takes_the_place_of_a_lost_one() {
 
 #[test]
 #[should_panic(expected = "the lost key is in force")]
-fn known_limit_before_version_6_a_lost_key_gives_way_to_its_successor() {
+fn only_from_version_6_a_lost_key_gives_way_to_its_successor() {
     register_anew_after_the_cut_off(V5);
 }

@@ -136,7 +136,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "they have taken all")]
-    fn known_limit_before_version_6_a_few_accounts_leave_others_a_hold() {
+    fn only_from_version_6_a_few_accounts_leave_others_a_hold() {
         leaves_a_hold_after_130_accounts(Room::Common);
     }
 

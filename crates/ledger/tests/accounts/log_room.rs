@@ -86,7 +86,7 @@ fn no_block_passes_the_limit_on_the_log() {
 
 #[test]
 #[should_panic(expected = "a faulty validator passes it")]
-fn known_limit_before_version_6_no_block_passes_the_limit_on_the_log() {
+fn only_from_version_6_no_block_passes_the_limit_on_the_log() {
     assert_eq!(
         overfull_blocks_without_admission(ProtocolVersion::V5),
         0,
@@ -144,7 +144,7 @@ fn a_window_of_full_blocks_keeps_its_references_within_sixteen_gigabytes() {
 
 #[test]
 #[should_panic(expected = "full blocks take more")]
-fn known_limit_before_version_6_recent_references_stay_within_sixteen_gigabytes() {
+fn only_from_version_6_recent_references_stay_within_sixteen_gigabytes() {
     hold_a_window_of_full_blocks(ProtocolVersion::V5);
 }
 

@@ -112,7 +112,7 @@ fn the_chain_refuses_a_limit_that_is_overbooked_when_it_is_proposed() {
 
 #[test]
 #[should_panic(expected = "another bank has used up its quota")]
-fn known_limit_before_version_6_openings_before_a_lower_limit_leave_each_bank_its_quota() {
+fn only_from_version_6_openings_before_a_lower_limit_leave_each_bank_its_quota() {
     let mut bank = Bank::of_version_3(funded(3));
     let activation = bank.pass(set(Parameter::MaxAccounts(43)));
     assert_eq!(opened(&mut bank, 0, 100..125), 25);
