@@ -6,13 +6,15 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from . import samples
-from .machine import Machine
+from .machine import Machine, wait_until
 
 
 def start(machine: Machine) -> None:
     plan = machine.plan
     with ThreadPoolExecutor() as pool:
         list(pool.map(machine.await_voting, range(len(plan.validators))))
+        if plan.credit_transfers and machine.index == 0:
+            machine.call("issuer", "keyturn", "localnet", "issuer", "--dir", machine.net)
         list(pool.map(partial(start_gateway, machine), plan.gateways_of(machine.index)))
     if machine.index == 0:
         step = ("bench", "apart", "open", "--dir", machine.net)
@@ -24,8 +26,18 @@ def start_gateway(machine: Machine, number: int) -> None:
     shutil.copytree(machine.net / bank, machine.data / bank)
     funds = ("--from", f"test:{number}", "--amount", half_a_balance)
     machine.call(f"open-{bank}", "keyturn", "account", "open", bank, *funds)
+    if machine.plan.credit_transfers:
+        enrol(machine, bank, f"B{number:03}DEFF")
     door = ("--listen", machine.plan.gateway_address(number), "--token-file", f"token{number}")
     machine.spawn(f"gateway{number}", "keyturn", "gateway", "--from", bank, *door)
+
+
+def enrol(machine: Machine, bank: str, agent: str) -> None:
+    """Gives it a message key and an agent. The first client's machine names the issuer."""
+    machine.call(f"key-{bank}", "keyturn", "member", "key", "--from", bank)
+    add = ("member", "add", bank, "--agent", agent, "--from", "test:0")
+    wait_until("the issuer", lambda: machine.spawn(f"add-{bank}", "keyturn", *add).wait() == 0)
+    machine.call(f"start-{bank}", "keyturn", "member", "start", "--from", "test:0")
 
 
 def play(machine: Machine, at: int) -> None:
@@ -55,6 +67,7 @@ def load_options(machine: Machine, at: int) -> list[object]:
         for number in plan.gateways_of(machine.index):
             options += ["--gateway", f"http://{plan.gateway_address(number)}"]
             options += ["--token-file", f"token{number}"]
+        options += ["--credit-transfers", "--all-banks"] * plan.credit_transfers
         return [*options, *plan.steps(1 / clients), "--seed", plan.seed + machine.index]
     # All draw the same rows, and each sends those of its own entry nodes.
     entries = ",".join(map(str, range(machine.index, len(plan.validators), clients)))

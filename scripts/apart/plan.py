@@ -45,6 +45,8 @@ class Plan:
     bulk: int
     near: bool
     gateways: int
+    # Whether each payment is a pacs.008, which another gateway's bank accepts.
+    credit_transfers: bool
     give_up: float | None
     # The validators' KEYTURN_TUNING.
     tuning: str
@@ -63,7 +65,7 @@ class Plan:
 
     @classmethod
     def parse(cls, text: str) -> Self:
-        fields = json.loads(text)
+        fields = {"credit_transfers": False} | json.loads(text)
         return cls(**fields | {"waves": [Wave(**wave) for wave in fields["waves"]]})
 
     def write(self, run: Path) -> None:

@@ -14,6 +14,7 @@ from typing import Any
 from .plan import HALT, KINDS, Plan, RunError, Wave
 
 EPOCH_MS = 20_000
+REGISTER_VERSION = 7
 PRUNED_WINDOW_MS = 60_000
 # The audit reads the whole chain through the witness's API.
 WITNESS_API_MBIT_S = 100_000
@@ -42,6 +43,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--bulk", type=int, default=1, help="payments a signature")
     add("--near", action="store_true", help="let clients choose near nodes")
     add("--gateways", type=int, default=0, help="pay through so many, on the clients' machines")
+    add("--credit-transfers", action="store_true", help="the gateways' banks pay each other")
     add("--give-up", type=float, help="the seconds after which a payment that hears busy ends")
     add("--lead", type=int, default=12, help="the seconds that `run` gives a load to get ready")
     add("--drain", type=int, default=120, help="the seconds that receipts may take after the load")
@@ -63,6 +65,9 @@ def add_options(parser: argparse.ArgumentParser) -> None:
 def write(args: argparse.Namespace, script: Path) -> None:
     run, net = args.dir, args.dir / "net"
     validators, clients = args.validators.read_text().split(), args.clients.read_text().split()
+    if args.credit_transfers:
+        args.gateways = args.gateways or max(2, len(clients))
+        args.protocol_version = args.protocol_version or REGISTER_VERSION
     check(args, validators, clients)
     seed = random.getrandbits(32) if args.seed is None else args.seed
     run.mkdir(parents=True)
@@ -134,6 +139,7 @@ def check(args: argparse.Namespace, validators: list[str], clients: list[str]) -
         (len(set(hosts)) < len(hosts), "a client or the judge shares its host"),
         (0 < args.gateways < len(clients), "each client needs a gateway"),
         (args.gateways and (args.bulk > 1 or args.near), "gateways choose their bulks and nodes"),
+        (args.credit_transfers and args.gateways < 2, "credit transfers need two gateways"),
         (len(args.lengths) != len(args.rates), "--seconds needs one number for each rate"),
         (args.block_ms <= 0, "--block-ms must be above 0"),
         (args.down_for >= args.wave_every, "a wave must be back before the next goes down"),

@@ -78,6 +78,11 @@ impl Reference {
         self.0.starts_with(&Self::ENDS)
     }
 
+    /// Whether it is kept for an end, a return or a message with no money.
+    pub fn is_reserved(&self) -> bool {
+        [Self::ENDS, Self::RETURNS, Self::TELLINGS].iter().any(|it| self.0.starts_with(it))
+    }
+
     /// That of an `attempt`, counted from 1, to return the payment with this `sender`, `reference` and
     /// time of creation.
     pub fn of_return(

@@ -30,6 +30,7 @@ pub fn check(input: &[u8]) {
         account: Default::default(),
         secret: &MemberSecret::from_seed(&[1; 32]),
         first_version: ProtocolVersion::V5,
+        answer_within: Default::default(),
     }
     .plan(&message);
     let Ok(plan) = plan else { return };

@@ -5,6 +5,7 @@
 pub mod archives;
 pub mod interbank;
 pub mod iso20022;
+pub mod letters;
 pub mod messages;
 pub mod proof_files;
 pub mod requests;
@@ -17,10 +18,11 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 8] = [
+pub const TARGETS: [Target; 9] = [
     Target { name: "archives", check: archives::check, seeds: archives::seeds },
     Target { name: "interbank", check: interbank::check, seeds: interbank::seeds },
     Target { name: "iso20022", check: iso20022::check, seeds: iso20022::seeds },
+    Target { name: "letters", check: letters::check, seeds: letters::seeds },
     Target { name: "messages", check: messages::check, seeds: messages::seeds },
     Target { name: "proof_files", check: proof_files::check, seeds: proof_files::seeds },
     Target { name: "requests", check: requests::check, seeds: requests::seeds },

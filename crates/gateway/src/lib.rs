@@ -4,10 +4,12 @@
 mod asset_terms;
 pub mod cursor;
 mod log;
+mod members;
 mod messaging;
 mod metrics;
 mod open_holds;
 pub mod paths;
+mod post;
 mod present;
 mod readiness;
 mod refusal;
@@ -16,6 +18,7 @@ mod secret;
 mod times;
 mod tls;
 mod token;
+mod waiting;
 pub mod wire;
 
 use std::convert::Infallible;
@@ -35,6 +38,7 @@ use tokio::time::{sleep, timeout};
 pub use self::messaging::Messaging;
 use self::metrics::Metrics;
 use self::open_holds::OpenHolds;
+use self::post::Post;
 use self::present::Present;
 use self::readiness::Readiness;
 use self::refusal::{Answer, Refusal};
@@ -101,8 +105,10 @@ struct App {
     lists: Semaphore,
     parsed: Arc<Semaphore>,
     transactions: Arc<Semaphore>,
-    ends: Semaphore,
+    ends: Arc<Semaphore>,
     open_holds: OpenHolds,
+    post: Post,
+    waiting: waiting::Waiting,
     queued_reads: Semaphore,
     /// Each open request that may sign holds a clone.
     signing: Arc<()>,
@@ -116,6 +122,8 @@ impl Gateway {
         let (connections, tls) = (Connections::holding(most, MAX_HELD_BYTES), self.tls.clone());
         let app = Arc::new(App {
             open_holds: OpenHolds::start(self.teller.light().clone()),
+            post: Post::start(self.teller.light().clone(), self.teller.account()),
+            waiting: Default::default(),
             gateway: self,
             connections: connections.clone(),
             readiness: Readiness::default(),
@@ -123,7 +131,7 @@ impl Gateway {
             refusals: log::Refusals::default(),
             times: Times::default(),
             present: Present::default(),
-            ends: Semaphore::new(MAX_ENDS),
+            ends: Semaphore::new(MAX_ENDS).into(),
             queued_reads: Semaphore::new(MAX_READS),
             signing: Arc::default(),
             payments: Semaphore::new(MAX_PAYMENTS),
@@ -136,8 +144,9 @@ impl Gateway {
         let (account, address) = (app.teller().account(), listener.local_addr()?);
         tracing::info!(%account, %address, tls = tls.is_some(), "serving");
         let messaging = &app.gateway.messaging;
-        if messaging.require_directory().is_ok()
-            && let Err(refusal) = messaging.secret.get().await
+        let roll = messaging.members.last().roll;
+        if messaging::require_directory(&roll).is_ok()
+            && let Err(refusal) = messaging.secret.get(roll.mailbox.as_ref()).await
         {
             tracing::warn!(cause = refusal.body.error.message, "it takes no ISO 20022 message");
         }

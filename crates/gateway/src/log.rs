@@ -4,7 +4,7 @@
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
-use keyturn_chain::{Action, Reference};
+use keyturn_chain::{Action, Purpose, Reference};
 use keyturn_client::Paid;
 use parking_lot::Mutex;
 
@@ -20,6 +20,11 @@ pub fn order(reference: Reference, action: &Action, result: &str, paid: Option<&
         Action::Accept(pledge) | Action::Decline(pledge) => {
             (Some(&pledge.receiver), Some(&pledge.amount))
         }
+        Action::Message(it) => match &it.purpose {
+            Purpose::Pay(amount) | Purpose::Hold(amount) => (Some(&it.receiver), Some(amount)),
+            Purpose::Tell => (Some(&it.receiver), None),
+        },
+        Action::End(end) => (Some(&end.pledge.receiver), Some(&end.pledge.amount)),
         Action::Issue { amount } | Action::Redeem { amount } => (None, Some(amount)),
         _ => (None, None),
     };
@@ -39,6 +44,11 @@ pub fn order(reference: Reference, action: &Action, result: &str, paid: Option<&
         cause = cause.as_deref(),
         "order"
     );
+}
+
+/// How a credit transfer of this account has ended. `result` is as the metrics count it.
+pub fn end(reference: Reference, result: &str, code: Option<&str>) {
+    tracing::info!(target: "keyturn_orders", %reference, result, code, "credit transfer");
 }
 
 /// The requests that were refused for their token.

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use keyturn_chain::{AccountId, AssetId, AssetTerms, Height};
@@ -10,6 +11,7 @@ use keyturn_iso20022::{Currency, Directory};
 use keyturn_payments::csv::table::{self, Columns};
 
 use crate::asset_terms::KnownTerms;
+use crate::members::{Members, Roll};
 use crate::refusal::{Answer, Refusal};
 use crate::{Secret, in_time};
 
@@ -18,16 +20,19 @@ pub struct Messaging {
     terms: Arc<KnownTerms>,
     /// The currency that the operator has named.
     given: Option<String>,
-    pub(crate) directory: Arc<Directory>,
+    pub(crate) members: Arc<Members>,
+    /// How long another bank has to accept a credit transfer.
+    pub(crate) answer_within: Duration,
 }
 
 impl Messaging {
     /// `asset` is the account's, and `directory` a CSV file.
     pub fn new(
-        (asset, terms): (AssetId, Option<AssetTerms>),
+        (account, asset, terms): (AccountId, AssetId, Option<AssetTerms>),
         secret: Secret,
         given: Option<&str>,
         directory: Option<&Path>,
+        answer_within: Duration,
     ) -> Result<Self> {
         if given.is_some() || directory.is_some() {
             currency(terms, given)?;
@@ -36,8 +41,28 @@ impl Messaging {
             secret,
             terms: KnownTerms::new(asset, terms),
             given: given.map(str::to_owned),
-            directory: directory.map(read).transpose()?.unwrap_or_default().into(),
+            members: Members::new(
+                account,
+                asset,
+                directory.map(read).transpose()?.unwrap_or_default(),
+            ),
+            answer_within,
         })
+    }
+
+    /// Reads the register for the first time, if the chain has one.
+    pub async fn read_register(&self, light: &Light) -> keyturn_client::Result<()> {
+        self.members.start(light).await
+    }
+
+    /// A file beside the register would look as if it counted.
+    pub fn require_one_directory(&self) -> Result<()> {
+        if self.members.has_file() && self.members.last().roll.directory.is_register() {
+            bail!(
+                "the issuer has switched the register on, so start the gateway with no --directory"
+            );
+        }
+        Ok(())
     }
 
     pub(crate) async fn currency(&self, light: &Light) -> Answer<Currency> {
@@ -61,13 +86,17 @@ impl Messaging {
         currency(terms, self.given.as_deref())
             .map_err(|cause| Refusal::new(501, "not_configured", cause))
     }
+}
 
-    /// With no directory, every transaction would be rejected for good.
-    pub(crate) fn require_directory(&self) -> Answer<()> {
-        match self.directory.is_empty() {
-            true => Err(Refusal::new(501, "not_configured", "the gateway needs --directory")),
-            false => Ok(()),
-        }
+/// With no directory, every transaction would be rejected for good.
+pub(crate) fn require_directory(Roll { directory, .. }: &Roll) -> Answer<()> {
+    match directory.is_empty() && !directory.is_register() {
+        true => Err(Refusal::new(
+            501,
+            "not_configured",
+            "the gateway needs --directory, unless the issuer has switched the register on",
+        )),
+        false => Ok(()),
     }
 }
 

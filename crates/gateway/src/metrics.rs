@@ -7,6 +7,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use keyturn_chain::{Action, Amount, Outcome, Reference};
 use keyturn_client::{Paid, Stages, Statistics};
+use keyturn_iso20022::HoldEnd;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -21,6 +22,7 @@ type Counters<Value, Count = u64> = Family<[(&'static str, Value); 1], Counter<C
 
 pub struct Metrics {
     payments: Counters<&'static str>,
+    transfers: Counters<&'static str>,
     waits: Histogram,
     answers: Counters<u16>,
     pub indexed_height: AtomicU64,
@@ -36,10 +38,20 @@ impl Default for Metrics {
         ] {
             drop(payments.get_or_create(&[("result", result)]));
         }
+        let transfers = Counters::default();
+        for result in ["accepted", "declined", "expired", "unknown"] {
+            drop(transfers.get_or_create(&[("result", result)]));
+        }
         for status in [200, 400, 401, 403, 429, 503, 504] {
             drop(answers.get_or_create(&[("status", status)]));
         }
-        Self { payments, answers, indexed_height: 0.into(), waits: Histogram::new(WAIT_BUCKETS_S) }
+        Self {
+            payments,
+            transfers,
+            answers,
+            indexed_height: 0.into(),
+            waits: Histogram::new(WAIT_BUCKETS_S),
+        }
     }
 }
 
@@ -73,6 +85,18 @@ impl Metrics {
         log::order(reference, action, result, paid);
     }
 
+    /// Counts and logs how a credit transfer's hold has ended. `end` is `None` if it has not in time.
+    pub fn note_transfer(&self, reference: Reference, end: Option<&HoldEnd>) {
+        let result = match end.map(|it| it.outcome) {
+            Some(Outcome::Settled) => "accepted",
+            Some(Outcome::Declined) => "declined",
+            Some(_) => "expired",
+            None => "unknown",
+        };
+        self.transfers.get_or_create(&[("result", result)]).inc();
+        log::end(reference, result, end.map(|it| it.code.as_str()).filter(|it| !it.is_empty()));
+    }
+
     pub fn count_answer(&self, status: StatusCode) {
         self.answers.get_or_create(&[("status", status.as_u16())]).inc();
     }
@@ -81,6 +105,8 @@ impl Metrics {
         let (mut scrape, counts) =
             (Registry::with_prefix("keyturn_gateway"), app.teller().counts());
         scrape.register("payments", "Requests to pay, by how they ended", self.payments.clone());
+        let help = "Credit transfers that were held, by how they ended. A resend counts again";
+        scrape.register("credit_transfers", help, self.transfers.clone());
         scrape.register("payment_seconds", "From a request to its new outcome", self.waits.clone());
         scrape.register(
             "bulks",

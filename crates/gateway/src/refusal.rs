@@ -52,6 +52,11 @@ impl Refusal {
         self
     }
 
+    /// Whether the same request may get another answer later.
+    pub fn is_passing(&self) -> bool {
+        self.status.is_server_error()
+    }
+
     /// For a caller with no token. A cause may name accounts and files.
     pub fn without_details(self) -> Self {
         Self::new(self.status.as_u16(), &self.body.error.code, "the gateway is not ready")

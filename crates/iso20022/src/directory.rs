@@ -1,13 +1,16 @@
 //! The accounts of the banks that messages name.
 
 use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 
 use itertools::Itertools;
-use keyturn_chain::AccountId;
+use keyturn_chain::{AccountId, Listing, Mailbox, Register, Row};
+use keyturn_crypto::MessageKey;
 use keyturn_names::{has_shape_of_bic as is_bic, normal_agent as normal};
 
 use crate::report::{Code, Fault};
 use crate::scan::Fields;
+use crate::tree::Element;
 use crate::{Error, Result};
 
 /// How many digits a member id has, in the clearing systems whose ids can begin with a zero.
@@ -24,6 +27,20 @@ pub struct Directory {
     agents: HashMap<AccountId, BTreeSet<Listed>>,
     /// The listed ids, by what is left of them without their leading zeros.
     unpadded: HashMap<String, BTreeSet<String>>,
+    /// Each id's former accounts, with their clearing systems.
+    former: HashMap<String, Vec<(Option<String>, AccountId)>>,
+    mailboxes: HashMap<AccountId, Reach>,
+    is_register: bool,
+}
+
+/// How a bank takes payments.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Reach {
+    /// It has no mailbox, so it is paid at once and gets no message.
+    Direct,
+    Sealed(Arc<MessageKey>),
+    /// Its mailbox is shut, or has a key that this build cannot use.
+    Shut,
 }
 
 /// Why an agent has no account.
@@ -53,6 +70,74 @@ impl Directory {
             let remedy = "A spreadsheet may have rewritten it, so keep the column as text";
             return Err(Error::new(format_args!("the member id {id} {sign}. {remedy}")));
         }
+        self.add(agent, system, account)
+    }
+
+    /// It with the register's message keys, and with that one's agents in place of its own once it is on.
+    pub fn with_register(&self, register: &Register) -> Self {
+        let mut new = match register.is_on {
+            true => Self { is_register: true, ..Self::default() },
+            false => self.clone(),
+        };
+        for Listing { agent, account, is_current } in register.listings().filter(|_| register.is_on)
+        {
+            let member = agent.member_id().map(|(system, id)| (Some(system.to_owned()), id));
+            let (system, id) = member.unwrap_or((None, agent.as_str()));
+            match is_current {
+                // Only a member id that looks like a BIC can meet another, and the first then counts.
+                true => drop(new.add(id, system, *account)),
+                false => new.former.entry(normal(id)).or_default().push((system, *account)),
+            }
+        }
+        for Mailbox { account, key, .. } in register.rows.iter().filter_map(Row::mailbox) {
+            let key = key.clone().filter(MessageKey::is_usable);
+            new.mailboxes.insert(*account, key.map_or(Reach::Shut, |it| Reach::Sealed(it.into())));
+        }
+        new
+    }
+
+    pub fn reach(&self, account: &AccountId) -> Reach {
+        self.mailboxes.get(account).cloned().unwrap_or(Reach::Direct)
+    }
+
+    /// Every account that has, or has had, an id of `agent`.
+    pub(crate) fn accounts_ever(&self, agent: &Agent) -> Vec<AccountId> {
+        let mut all = Vec::new();
+        for id in agent.ids() {
+            let current = self.accounts.get(id).into_iter().flatten();
+            let former = self.former.get(id).into_iter().flatten().map(|it| (&it.0, &it.1));
+            let may_be = |system: &Option<String>| {
+                system.is_none() || agent.system.is_none() || *system == agent.system
+            };
+            all.extend(current.chain(former).filter(|it| may_be(it.0)).map(|it| *it.1));
+        }
+        all.into_iter().unique().collect()
+    }
+
+    /// Every account that it knows.
+    pub fn accounts(&self) -> impl Iterator<Item = AccountId> {
+        let former = self.former.values().flatten().map(|it| &it.1);
+        self.agents.keys().chain(former).chain(self.mailboxes.keys()).copied().unique()
+    }
+
+    /// The ids that `account` has, or has had.
+    pub(crate) fn ids_of(&self, account: &AccountId) -> Vec<&str> {
+        let current = self.agents.get(account).into_iter().flatten();
+        let current = current.map(|(Listed::Bic(id) | Listed::Member(id))| id);
+        let former = self.former.iter().filter(|it| it.1.iter().any(|it| it.1 == *account));
+        current.chain(former.map(|it| it.0)).map(String::as_str).collect()
+    }
+
+    /// Whether it shows that `agent` is not `account`. A file may lack both.
+    pub(crate) fn denies(&self, agent: &Agent, account: &AccountId) -> bool {
+        let accounts = self.accounts_ever(agent);
+        agent.ids().next().is_some()
+            && !accounts.contains(account)
+            && (self.is_register || self.has_agent(account) || !accounts.is_empty())
+    }
+
+    fn add(&mut self, agent: &str, system: Option<String>, account: AccountId) -> Result<()> {
+        let id = normal(agent);
         let systems = self.accounts.entry(id.clone()).or_default();
         if *systems.entry(system.clone()).or_insert(account) != account {
             return Err(Error::new(format_args!("{id} has another account already")));
@@ -67,6 +152,11 @@ impl Directory {
 
     pub fn is_empty(&self) -> bool {
         self.accounts.is_empty()
+    }
+
+    /// Whether its agents are those of a register that is on.
+    pub fn is_register(&self) -> bool {
+        self.is_register
     }
 
     /// An agent in [`doubt`](Self::doubt) has none.
@@ -94,6 +184,7 @@ impl Directory {
                 "the agent to be paid has no BIC and no member id".to_owned()
             }
             (Ok(None), Err(miss), _) => return Err(miss.clone()),
+            (Ok(None), _, ids) if self.is_register => format!("the register lacks {ids}"),
             (Ok(None), _, ids) => format!("the directory lacks {ids}"),
             (Err(_), _, ids) => format!("{ids} have different accounts"),
         };
@@ -197,13 +288,32 @@ pub(crate) struct Agent {
 }
 
 impl Agent {
+    const PATHS: [&str; 5] = [
+        "BICFI",
+        "BIC",
+        "ClrSysMmbId/MmbId",
+        "ClrSysMmbId/ClrSysId/Cd",
+        "ClrSysMmbId/ClrSysId/Prtry",
+    ];
+
     pub fn of(fields: &Fields, role: &str) -> Self {
-        let get = |path| fields.get(&format!("{role}/FinInstnId/{path}"));
-        let system = get("ClrSysMmbId/ClrSysId/Cd").or(get("ClrSysMmbId/ClrSysId/Prtry"));
+        Self::new(Self::PATHS.map(|path| fields.get(&format!("{role}/FinInstnId/{path}"))))
+    }
+
+    /// It has no ids if there is no element at `role`.
+    pub fn at(element: &Element, role: &str) -> Result<Self> {
+        let mut texts = [None; 5];
+        for (text, path) in texts.iter_mut().zip(Self::PATHS) {
+            *text = element.field(&format!("{role}/FinInstnId/{path}"))?;
+        }
+        Ok(Self::new(texts))
+    }
+
+    fn new([bic, old_bic, member, system, own_system]: [Option<&str>; 5]) -> Self {
         Self {
-            bics: ["BICFI", "BIC"].into_iter().filter_map(get).map(normal).collect(),
-            member: get("ClrSysMmbId/MmbId").map(normal),
-            system: system.map(str::to_ascii_uppercase),
+            bics: bic.into_iter().chain(old_bic).map(normal).collect(),
+            member: member.map(normal),
+            system: system.or(own_system).map(str::to_ascii_uppercase),
         }
     }
 

@@ -63,7 +63,7 @@ const ZONE_STARTS: [char; 3] = ['Z', '+', '-'];
 
 /// An `xs:dateTime`, which is in the zone of `now` unless it has its own. Unlike the library's
 /// times, it may be 24:00:00, and have over nine decimals.
-fn moment(text: &str, now: &ZonedDateTime) -> Option<Timestamp> {
+pub(crate) fn moment(text: &str, now: &ZonedDateTime) -> Option<Timestamp> {
     let (day, rest) = text.split_once('T')?;
     let (clock, zone) = rest.split_at(rest.find(ZONE_STARTS).unwrap_or(rest.len()));
     let day = day.parse::<civil::Date>().ok()?;

@@ -1,15 +1,19 @@
 //! A transaction's order, and what the chain's answer means for it.
 
+use std::sync::Arc;
+
 use keyturn_chain::{
-    AccountId, Action, Amount, Details, Height, Order, Outcome, Reason, Reference, TransferId,
+    AccountId, Action, Amount, Details, Height, Message, Order, Outcome, Pledge, Purpose, Reason,
+    Reference, TransferId,
 };
-use keyturn_crypto::Hash;
+use keyturn_crypto::{Hash, MessageKey};
 use keyturn_names::{Claim, ReferenceText};
 
 use crate::directory::Agent;
 use crate::due::Deadline;
 use crate::report::{Code, Fault, Status};
 use crate::summary::Summary;
+use crate::{Error, Reach};
 
 /// The order that pays a transaction, or that cancels it. It is lasting in any account, since a resend
 /// need keep no time.
@@ -28,11 +32,24 @@ pub struct Instruction {
     pub(crate) marking: Option<Claim>,
     pub action: Action,
     pub details: Details,
+    /// A credit transfer has one, unless its message has an objection.
+    pub delivery: Option<Delivery>,
+    /// Why no order may be sent for any transaction of its message.
+    pub objection: Option<Error>,
     /// Why it is cancelled.
     pub(crate) fault: Option<Fault>,
     /// A cancellation has none.
     pub(crate) deadline: Option<Deadline>,
     pub(crate) intent: Intent,
+}
+
+/// What travels beside a credit transfer's order.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Delivery {
+    pub key: Arc<MessageKey>,
+    pub plaintext: Arc<[u8]>,
+    /// The last time at which the paid bank can accept it, unless the transaction names an earlier one.
+    pub(crate) deadline: u64,
 }
 
 /// What a transaction asks for, as far as that can be read, and whether or not it can be paid now.
@@ -43,6 +60,9 @@ pub(crate) struct Intent {
     pub agent: Agent,
     pub amount: Option<Amount>,
     pub receiver: Option<AccountId>,
+    pub reach: Reach,
+    /// The accounts that its agent has, or has had.
+    pub accounts: Vec<AccountId>,
     /// The accounts for which a memo would name the same agent.
     pub namesakes: Vec<AccountId>,
 }
@@ -73,7 +93,41 @@ pub enum Ending {
 impl Instruction {
     /// The time by which it must be paid, in milliseconds since 1970.
     pub fn deadline(&self) -> Option<u64> {
-        self.deadline.as_ref().and_then(|it| it.time.as_millisecond().try_into().ok())
+        let own = self.deadline.as_ref().and_then(|it| it.time.as_millisecond().try_into().ok());
+        own.into_iter().chain(self.delivery.as_ref().map(|it| it.deadline)).min()
+    }
+
+    /// Whether its bank has a mailbox.
+    pub fn is_interbank(&self) -> bool {
+        self.intent.reach != Reach::Direct
+    }
+
+    /// The hold that the order `id` of `sender` asks for, if that is this transaction as a credit transfer.
+    pub fn hold(&self, sender: AccountId, id: TransferId) -> Option<Pledge> {
+        self.hold_in(&self.order_of_hold(sender, id)?)
+    }
+
+    /// The order `id` itself, in that case.
+    pub fn order_of_hold(&self, sender: AccountId, id: TransferId) -> Option<Order> {
+        let (commitment, purpose) = (self.commitment, Purpose::Hold(self.intent.amount?));
+        let order = |&receiver| {
+            let action = Action::Message(Message { receiver, commitment, purpose }.into());
+            Order::new(sender, self.reference, id.last_valid(), action)
+        };
+        self.intent.accounts.iter().map(order).find(|it| it.id() == id)
+    }
+
+    /// As [`Self::hold`], for an order that is known. Its receiver may have left the register.
+    pub fn hold_in(&self, order: &Order) -> Option<Pledge> {
+        let Action::Message(message) = &order.action else { return None };
+        let ((&receiver, amount), &Order { sender, reference, .. }) = (order.holds(0)?, order);
+        (message.commitment == self.commitment && order.details.is_none()).then_some(Pledge {
+            sender,
+            reference,
+            receiver,
+            amount,
+            details: Details::NONE,
+        })
     }
 
     /// Makes it a cancellation, since its deadline has come. One with no deadline stays as it is.
@@ -93,13 +147,18 @@ impl Instruction {
     /// `None` if its reference has a payment that may or may not be this one, or an open hold that may
     /// yet pay it. It `is_marked` if [its marking](Self::marking_for) came before that payment.
     pub fn status(&self, ending: Ending, is_marked: bool) -> Option<Status> {
+        let cancelled = Outcome::Rejected(Reason::Cancelled);
         let (proved, cause) = match ending {
             Ending::Other(first, order) if first.may_pay() => {
                 let cause = "another payment has its UETR or TxId";
                 return match self.intent.is_met_by(&order.expect("it may pay"), is_marked)? {
                     true => (first.outcome == Outcome::Settled).then_some(Status::Settled(first)),
+                    false if self.is_interbank() => None,
                     false => Some(Status::Rejected(Code::Duplicate.because(cause), Some(first))),
                 };
+            }
+            Ending::Other(first, _) if self.is_interbank() && first.outcome != cancelled => {
+                return None;
             }
             Ending::Own(proved) | Ending::Other(proved, _) => match proved.outcome {
                 Outcome::Settled => return Some(Status::Settled(proved)),
@@ -140,11 +199,14 @@ impl Instruction {
 
     /// The order `id`, if that is its payment with `mark` in the memo.
     fn payment(&self, sender: AccountId, id: TransferId, mark: Option<&str>) -> Option<Order> {
-        let Intent { summary, receiver, amount, .. } = &self.intent;
-        let action = Action::Pay { receiver: (*receiver)?, amount: (*amount)? };
+        let (Intent { summary, accounts, .. }, amount) = (&self.intent, self.intent.amount?);
         let memo = Summary { mark: mark.map(str::to_owned), ..summary.clone()? }.memo();
-        let bare = Order::new(sender, self.reference, id.last_valid(), action);
-        Some(Order { details: Details { created: None, memo }, ..bare }).filter(|it| it.id() == id)
+        let order = |&receiver| {
+            let action = Action::Pay { receiver, amount };
+            let bare = Order::new(sender, self.reference, id.last_valid(), action);
+            Order { details: Details { created: None, memo: memo.clone() }, ..bare }
+        };
+        accounts.iter().map(order).find(|it| it.id() == id)
     }
 }
 
@@ -152,6 +214,9 @@ impl Intent {
     /// Only another amount makes it "no". Any other difference may be a mended field of a paid
     /// transaction, whose customer must not be refunded.
     fn is_met_by(&self, order: &Order, is_marked: bool) -> Option<bool> {
+        if matches!(order.action, Action::Message(_)) {
+            return None;
+        }
         let (Action::Pay { receiver, amount } | Action::Hold { receiver, amount, .. }, Some(own)) =
             (&order.action, &self.summary)
         else {
@@ -184,8 +249,7 @@ fn refusal(reason: Reason, ending: &Ending) -> Fault {
     match (ending, reason) {
         (Ending::Other(..), _) => Code::Duplicate
             .because("its UETR or TxId was rejected before, so a new try needs a new one"),
-        (_, Reason::InsufficientFunds) => Code::InsufficientFunds.because(reason),
-        (_, Reason::UnknownReceiver) => Code::UnknownAgent.because(reason),
-        _ => Code::Narrative.because(reason),
+        (_, Reason::Late) => Code::TooLate.because(reason),
+        _ => Fault::of(reason),
     }
 }

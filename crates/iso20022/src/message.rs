@@ -3,41 +3,63 @@
 use keyturn_chain::AccountId;
 
 use crate::money::Decimal;
-use crate::plan::paid_agent;
+use crate::plan::{only_transaction, paid_agent};
 use crate::report::{Code, Fault};
 use crate::scan::{Fields, Scanned, scan};
-use crate::{Directory, Error, Result};
+use crate::tree::Document;
+use crate::{Directory, Error, Kind, Result};
 
 const FOREIGN: &str =
     "neither InstgAgt nor DbtrAgt is an agent that the directory gives this gateway's account";
 
 /// A customer credit transfer, bare or in an envelope.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Message(pub(crate) Scanned);
+#[derive(Debug, Clone)]
+pub struct Message(pub(crate) Scanned, Box<[u8]>);
+
+/// Two are equal if they read alike.
+impl PartialEq for Message {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0
+    }
+}
 
 impl Message {
     pub fn parse(bytes: &[u8]) -> Result<Self> {
         let scanned = scan(bytes)?;
         match ["MsgId", "NbOfTxs"].into_iter().find(|it| scanned.header.get(it).is_none()) {
             Some(missing) => Err(Error::new(format_args!("GrpHdr has no {missing}"))),
-            None => Ok(Self(scanned)),
+            None => Ok(Self(scanned, bytes.into())),
         }
     }
 
-    /// Gives it an [objection](Self::objection) if `directory` leaves open which bank a transaction is
-    /// for, or shows that one is not from the account `sender`.
-    pub fn checked_against(mut self, directory: &Directory, sender: &AccountId) -> Self {
-        let Scanned { header, transactions, objection, .. } = &mut self.0;
+    /// All of it, which only a transaction that is delivered needs.
+    pub(crate) fn document(&self) -> Result<Document> {
+        Document::parse(&self.1, Kind::Transfer)
+    }
+
+    /// Why no order may be sent, if `directory` leaves open which bank a transaction is for, or shows that
+    /// one is not from the account `sender`.
+    fn doubt(&self, directory: &Directory, sender: &AccountId) -> Option<Error> {
+        let Scanned { header, transactions, .. } = &self.0;
         let names_sender =
             |fields: &Fields| fields.senders.iter().any(|id| directory.may_be_of(sender, id));
         let is_sent = !directory.has_agent(sender) || names_sender(header);
-        let doubt = |(fields, number): (&Fields, usize)| {
+        transactions.iter().enumerate().find_map(|(at, fields)| {
             let foreign = (!is_sent && !names_sender(fields)).then(|| FOREIGN.to_owned());
             let cause = foreign.or_else(|| directory.doubt(&paid_agent(header, fields)))?;
-            Some(Error::new(format_args!("transaction {number}: {cause}")))
-        };
-        *objection = objection.take().or_else(|| transactions.iter().zip(1..).find_map(doubt));
-        self
+            Some(Error::new(cause).in_transaction(at))
+        })
+    }
+
+    /// Why `sender` may send no order for this message. Its transactions may still have outcomes to report.
+    pub fn objection_of(&self, sender: &AccountId, directory: &Directory) -> Option<Error> {
+        let unknown = self.0.objection.clone();
+        unknown.or_else(|| self.doubt(directory, sender)).or_else(|| self.objection())
+    }
+
+    /// What the commitment of its one transaction covers.
+    pub fn only_content(&self) -> Result<String> {
+        Ok(only_transaction(self)?.content)
     }
 
     /// How many transactions it has.
@@ -45,8 +67,8 @@ impl Message {
         self.0.transactions.len()
     }
 
-    /// Why no order may be sent for this message. Its transactions may still have outcomes to report.
-    pub fn objection(&self) -> Option<Error> {
+    /// Why nobody may send an order for this message.
+    pub(crate) fn objection(&self) -> Option<Error> {
         let Scanned { header, transactions, objection, .. } = &self.0;
         let skips_an_agent = |it: &Fields| it.has_intermediary && !it.has_instructed_agent;
         objection.clone().or_else(|| {

@@ -55,7 +55,7 @@ impl Currency {
     }
 
     /// With all its decimals. It fails if the schemas do not take so many digits.
-    pub(crate) fn format(&self, Amount(units): Amount) -> Result<String> {
+    pub fn format(&self, Amount(units): Amount) -> Result<String> {
         if units >= 10u64.pow(MAX_DIGITS) {
             return Err(Error::new(format_args!(
                 "ISO 20022 takes only amounts of {MAX_DIGITS} digits"

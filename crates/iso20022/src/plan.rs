@@ -5,23 +5,36 @@
 //! cancelled, and its status is whichever outcome the chain gives its reference first. One that no
 //! order can name has no such outcome, so its whole message is refused.
 
+use std::time::Duration;
+
 use itertools::Itertools;
 use jiff::ZonedDateTime;
-use keyturn_chain::{AccountId, Action, Amount, Details, Reference};
-use keyturn_crypto::{MemberSecret, ProtocolVersion};
+use keyturn_chain::{AccountId, Action, Amount, Details, Purpose, Reference};
+use keyturn_crypto::{MemberSecret, ProtocolVersion, Salt};
 use keyturn_names::{Claim, KEPT_FOR_TERMS, ReferenceText, TransactionName, is_of_terms};
 use uuid::Uuid;
 
 use crate::directory::Agent;
-use crate::instruction::Intent;
+use crate::instruction::{Delivery, Intent};
 use crate::money::Decimal;
 use crate::report::{Code, Fault};
 use crate::scan::Fields;
 use crate::summary::{Summary, mark_of, old_mark_of};
-use crate::{Currency, Directory, Error, Instruction, Message, due};
+use crate::tree::{Document, Element};
+use crate::{Currency, Directory, Error, Instruction, Kind, Message, Plaintext, Reach, due};
 
-/// What a commitment calls the message that it covers.
-const KIND: &str = "pacs.008";
+/// What every version requires of a header and of a transaction. A bank must get no less.
+const REQUIRED: [&str; 9] = [
+    "GrpHdr/CreDtTm",
+    "GrpHdr/SttlmInf/SttlmMtd",
+    "CdtTrfTxInf/PmtId/EndToEndId",
+    "CdtTrfTxInf/IntrBkSttlmAmt",
+    "CdtTrfTxInf/ChrgBr",
+    "CdtTrfTxInf/Dbtr",
+    "CdtTrfTxInf/DbtrAgt/FinInstnId",
+    "CdtTrfTxInf/CdtrAgt/FinInstnId",
+    "CdtTrfTxInf/Cdtr",
+];
 
 /// How one account takes messages.
 #[derive(Debug, Clone)]
@@ -34,6 +47,8 @@ pub struct Scheme<'a> {
     pub now: ZonedDateTime,
     /// The protocol version of the network's genesis.
     pub first_version: ProtocolVersion,
+    /// How long the paid bank has to accept a credit transfer.
+    pub answer_within: Duration,
 }
 
 impl Scheme<'_> {
@@ -47,11 +62,12 @@ impl Scheme<'_> {
         let (uses, totals) = (names.iter().map(|it| it.reference).counts(), message.check_totals());
         let has_past = self.first_version <= ProtocolVersion::V5;
         let instruction = |(fields, Name { text, reference, by_id }): (&Fields, Name)| {
-            let (agent, amount) = (paid_agent(header, fields), self.amount(fields));
+            let (agent, amount) = (paid_agent(header, fields), amount(fields, self.currency));
             let content = fields.content.canonical(&header.content, by_id.is_none());
-            let commitment = self.secret.salt(&self.account.0, &reference.0).commit(KIND, &content);
+            let commitment = self.salt(reference).commit(Kind::Transfer.name(), &content);
             let summary = Summary::of(fields, &agent, mark_of(commitment));
             let receiver = self.directory.account(&agent);
+            let reach = receiver.as_ref().map_or(Reach::Direct, |it| self.directory.reach(it));
             let due = due::require(&self.now, header, fields);
             let payment = totals.clone().and_then(|()| {
                 if uses[&reference] > 1 {
@@ -59,9 +75,20 @@ impl Scheme<'_> {
                 }
                 let amount = amount.clone()?;
                 due.clone()?;
-                Ok(Action::Pay { receiver: receiver.clone()?, amount })
+                let (receiver, purpose) = (receiver.clone()?, Purpose::Hold(amount));
+                match reach {
+                    Reach::Direct => Ok(Action::Pay { receiver, amount }),
+                    Reach::Sealed(_) => {
+                        let message = keyturn_chain::Message { receiver, commitment, purpose };
+                        Ok(Action::Message(message.into()))
+                    }
+                    Reach::Shut => {
+                        Err(Code::Offline.because("the paid bank has no usable message key"))
+                    }
+                }
             });
-            let memo = summary.as_ref().filter(|_| payment.is_ok()).map(Summary::memo);
+            let is_direct = matches!(payment, Ok(Action::Pay { .. }));
+            let memo = summary.as_ref().filter(|_| is_direct).map(Summary::memo);
             let (old_mark, claimed) = (old_mark_of(fields), by_id.and_then(|it| it.claimed()));
             let mut spellings = by_id.map(|it| it.other_spellings()).unwrap_or_default();
             spellings.retain(|it| Some(*it) != claimed);
@@ -77,7 +104,11 @@ impl Scheme<'_> {
                 deadline: due.ok().flatten().filter(|_| payment.is_ok()),
                 action: payment.unwrap_or(Action::Cancel),
                 details: Details { created: None, memo: memo.unwrap_or_default() },
+                delivery: None,
+                objection: None,
                 intent: Intent {
+                    reach,
+                    accounts: self.directory.accounts_ever(&agent),
                     namesakes: self.directory.namesakes(&agent),
                     summary,
                     old_mark,
@@ -87,22 +118,91 @@ impl Scheme<'_> {
                 },
             }
         };
-        Ok(transactions.iter().zip(names).map(instruction).collect())
+        let mut plan = Vec::from_iter(transactions.iter().zip(names).map(instruction));
+        if let Err(cause) = self.enclose(message, &mut plan) {
+            plan[0].objection = Some(cause);
+        }
+        Ok(plan)
     }
 
-    fn amount(&self, fields: &Fields) -> Result<Amount, Fault> {
-        let (code, decimals) = (self.currency.code(), self.currency.decimals());
-        let unread =
-            || Code::WrongAmount.because("IntrBkSttlmAmt is no positive amount like 1234.50");
-        let sum = fields.get("IntrBkSttlmAmt").and_then(Decimal::parse).ok_or_else(unread)?;
-        if fields.currency != code {
-            return Err(Code::WrongCurrency.because(format_args!("this account pays only {code}")));
-        }
-        let too_fine =
-            || Code::TooManyDecimals.because(format_args!("{code} has {decimals} decimals"));
-        let units = self.currency.units(sum).ok_or_else(too_fine)?;
-        u64::try_from(units).ok().filter(|&it| it > 0).map(Amount).ok_or_else(unread)
+    fn salt(&self, reference: Reference) -> Salt {
+        self.secret.salt(&self.account.0, &reference.0)
     }
+
+    /// Gives each credit transfer its document and its deadline.
+    fn enclose(&self, message: &Message, plan: &mut [Instruction]) -> Result<(), Error> {
+        if !plan.iter().any(|it| matches!(it.action, Action::Message(_))) {
+            return Ok(());
+        }
+        let (shell, transactions) = message.document()?.split("CdtTrfTxInf");
+        shell.require_copies(transactions.len())?;
+        if transactions.len() != plan.len() {
+            return Err(Error::new("a transaction is in another namespace than its message"));
+        }
+        for (at, (it, transaction)) in plan.iter_mut().zip(transactions).enumerate() {
+            if let (Action::Message(_), Reach::Sealed(key)) = (&it.action, &it.intent.reach) {
+                let document = shell.around(transaction, ["IntrBkSttlmAmt", "TtlIntrBkSttlmAmt"]);
+                let delivery = require_parts(&document.body).and_then(|()| {
+                    let deadline = self.answer_by(&document)?;
+                    let plaintext = Plaintext::of(self.salt(it.reference), &document).pack()?;
+                    Ok(Delivery { key: key.clone(), plaintext, deadline })
+                });
+                it.delivery = Some(delivery.map_err(|cause| cause.in_transaction(at))?);
+            }
+        }
+        Ok(())
+    }
+
+    /// An instant payment's time runs from when its payer's bank took it.
+    fn answer_by(&self, Document { body, .. }: &Document) -> Result<u64, Error> {
+        let own = body.find("CdtTrfTxInf/PmtTpInf")?.or(body.find("GrpHdr/PmtTpInf")?);
+        let instrument = own.map(|it| it.field("LclInstrm/Cd")).transpose()?.flatten();
+        let mut start = self.now.timestamp();
+        if let (Some("INST"), Some(text)) = (instrument, body.field("CdtTrfTxInf/AccptncDtTm")?) {
+            let taken = due::moment(text, &self.now);
+            start = start.min(taken.ok_or_else(|| Error::new("AccptncDtTm is no time"))?);
+        }
+        let start = u64::try_from(start.as_millisecond()).unwrap_or(0);
+        Ok(start.saturating_add(self.answer_within.as_millis() as u64))
+    }
+}
+
+/// `body` has one transaction.
+pub(crate) fn require_parts(body: &Element) -> Result<(), Error> {
+    for path in REQUIRED {
+        body.find(path)?.ok_or_else(|| Error::new(format_args!("it needs {path}")))?;
+    }
+    Ok(())
+}
+
+pub(crate) fn amount(fields: &Fields, currency: &Currency) -> Result<Amount, Fault> {
+    let (code, decimals) = (currency.code(), currency.decimals());
+    let unread = || Code::WrongAmount.because("IntrBkSttlmAmt is no positive amount like 1234.50");
+    let sum = fields.get("IntrBkSttlmAmt").and_then(Decimal::parse).ok_or_else(unread)?;
+    if fields.currency != code {
+        return Err(Code::WrongCurrency.because(format_args!("this account pays only {code}")));
+    }
+    let too_fine = || Code::TooManyDecimals.because(format_args!("{code} has {decimals} decimals"));
+    let units = currency.units(sum).ok_or_else(too_fine)?;
+    u64::try_from(units).ok().filter(|&it| it > 0).map(Amount).ok_or_else(unread)
+}
+
+/// The transaction of a delivered message.
+pub(crate) struct Delivered<'a> {
+    pub fields: &'a Fields,
+    pub reference: Reference,
+    pub agent: Agent,
+    /// What its commitment covers.
+    pub content: String,
+}
+
+pub(crate) fn only_transaction(message: &Message) -> Result<Delivered<'_>, Error> {
+    let (header, [fields]) = (&message.0.header, &message.0.transactions[..]) else {
+        return Err(Error::new("it has more than one transaction"));
+    };
+    let Name { reference, by_id, .. } = Name::of(fields).map_err(Error::new)?;
+    let content = fields.content.canonical(&header.content, by_id.is_none());
+    Ok(Delivered { fields, reference, agent: paid_agent(header, fields), content })
 }
 
 /// `MsgId` changes on a resend and `EndToEndId` repeats, so neither names a payment.
@@ -133,6 +233,9 @@ impl<'a> Name<'a> {
         };
         let reference =
             Some(text.reference()).filter(|it| !is_of_terms(*it)).ok_or(KEPT_FOR_TERMS)?;
+        if reference.is_reserved() {
+            return Err("its UETR begins as the references of answers, returns and recalls do");
+        }
         Ok(Self { text, reference, by_id })
     }
 }

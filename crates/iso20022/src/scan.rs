@@ -1,6 +1,7 @@
 //! One pass over the XML of a pacs.008, which keeps the fields that decide a payment, and notes any
 //! element that it does not know.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt::Display;
 
@@ -20,7 +21,7 @@ pub const MAX_TRANSACTIONS: usize = 10_000;
 /// The longest tag with its attributes, and the longest field with its white space.
 const MAX_PIECE_BYTES: usize = 16 << 10;
 /// The type `Max35Text`. Of the other fields that are kept, only a UETR needs more.
-const MAX_FIELD_CHARS: usize = 35;
+pub(crate) const MAX_FIELD_CHARS: usize = 35;
 
 pub(crate) const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:";
 /// How the name of a message is built of letters and digits.
@@ -113,7 +114,8 @@ enum Place {
     AfterBody,
 }
 
-pub(crate) fn scan(bytes: &[u8]) -> Result<Scanned> {
+/// The text of a document in UTF-8 or UTF-16.
+pub(crate) fn decoded(bytes: &[u8]) -> Result<Cow<'_, str>> {
     if bytes.len() > MAX_BYTES {
         return Err(Error::new(format_args!("a message may have {MAX_BYTES} bytes")));
     }
@@ -123,13 +125,20 @@ pub(crate) fn scan(bytes: &[u8]) -> Result<Scanned> {
         [0, b'<', ..] => encoding_rs::UTF_16BE,
         _ => encoding_rs::UTF_8,
     };
-    let (text, ..) = encoding.decode(bytes);
+    Ok(encoding.decode(bytes).0)
+}
+
+/// Says where in `text` the `reader` has met `cause`.
+pub(crate) fn at_line(text: &str, reader: &NsReader<&[u8]>, cause: Error) -> Error {
+    let read = text.bytes().take(reader.buffer_position() as usize);
+    Error::new(format_args!("line {}: {cause}", 1 + read.filter(|&it| it == b'\n').count()))
+}
+
+pub(crate) fn scan(bytes: &[u8]) -> Result<Scanned> {
+    let text = decoded(bytes)?;
     let (mut reader, mut scanner) = (NsReader::from_str(&text), Scanner::default());
     reader.config_mut().expand_empty_elements = true;
-    scanner.read(&mut reader).map_err(|cause| {
-        let read = text.bytes().take(reader.buffer_position() as usize);
-        Error::new(format_args!("line {}: {cause}", 1 + read.filter(|&it| it == b'\n').count()))
-    })?;
+    scanner.read(&mut reader).map_err(|cause| at_line(&text, &reader, cause))?;
     let Scanner { definition, mut parts, objection, .. } = scanner;
     if parts.len() < 2 {
         return Err(Error::new("it is no pacs.008, since it has no FIToFICstmrCdtTrf/CdtTrfTxInf"));
@@ -362,7 +371,7 @@ impl Scanner {
 
 /// The ISO 20022 message that has this namespace, such as `pacs.008.001.08`. A scheme's own namespace
 /// has that name among other words, as in `urn:iso:std:iso:20022:tech:xsd:sct:pacs.008.001.08`.
-fn definition<'a>(space: &ResolveResult<'a>) -> Option<&'a str> {
+pub(crate) fn definition<'a>(space: &ResolveResult<'a>) -> Option<&'a str> {
     let ResolveResult::Bound(space) = space else { return None };
     let space = space.into_inner();
     let fits = |(byte, form): (u8, u8)| match form {
@@ -389,7 +398,7 @@ fn too_long(field: &str) -> Error {
 }
 
 /// Only characters' numbers and XML's own five entities are known.
-fn resolved(name: &BytesRef) -> Result<String> {
+pub(crate) fn resolved(name: &BytesRef) -> Result<String> {
     let letter = name.resolve_char_ref().map_err(Error::new)?.map(String::from);
     let text = letter.or_else(|| resolve_xml_entity(name).map(String::from));
     text.ok_or_else(|| Error::new(format_args!("the entity &{:.40}; is not allowed", &**name)))

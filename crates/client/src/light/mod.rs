@@ -8,6 +8,7 @@ mod committees;
 mod following;
 mod headers;
 mod incoming;
+mod interbank;
 mod newest;
 mod options;
 mod proofs;

@@ -8,8 +8,8 @@ use keyturn_chain::{AccountId, Amount, Entry, Height, StatementPage};
 use keyturn_crypto::Hash;
 use tokio::time::Instant;
 
-use super::{Light, Notice};
-use crate::{Node, Result};
+use super::{Cursor, Light, Notice};
+use crate::{Error, Node, Result};
 
 /// Each round trip of a search narrows its range to one of this many parts.
 const SEARCH_PARTS: u64 = 16;
@@ -93,6 +93,25 @@ impl Light {
         let page = self.persist(|| self.pool().ask_expecting(usual, &read)).await?;
         self.notify(Notice::Statement { through: page.through, to });
         Ok(page)
+    }
+
+    /// The first place after `pruned` from which any node gives the statement.
+    pub async fn first_kept_cursor(&self, pruned: Cursor) -> Result<Cursor> {
+        let now = self.cursor_now(pruned.account).await?;
+        let is_kept = async |from| {
+            if from <= pruned.next {
+                return Ok(false);
+            }
+            match self.statement_page(pruned.account, from, from).await {
+                // A node that is down may still have it.
+                Err(error) if error.is_pruned() && !matches!(error, Error::Mixed { .. }) => {
+                    Ok(false)
+                }
+                page => page.map(|_| true),
+            }
+        };
+        let first = first_that(now.next.back(1), is_kept).await?;
+        Ok(if first == now.next { now } else { self.cursor(pruned.account, first) })
     }
 
     /// Checks a page that `node` gave, and that its header is committed.

@@ -79,7 +79,8 @@ pub async fn statement(
         let _place = place;
         let Some(currency) = &currency else { return Ok(Json(read.answer()).into_response()) };
         let number = asked.page.unwrap_or(1);
-        let camt = read.camt(currency, &app.gateway.messaging.directory, number)?;
+        let camt =
+            read.camt(currency, &app.gateway.messaging.members.last().roll.directory, number)?;
         let link = read.next().map(|from| [(LINK, link(&uri, from, number + 1))]);
         Ok((link, camt).into_response())
     })

@@ -270,6 +270,9 @@ pub struct ErrorBody {
     /// With `reused`, the last height at which this attempt can take effect.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub last_valid: Option<Height>,
+    /// The id of the inbox's next message, if no node gives that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub missing: Option<String>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]

@@ -1,3 +1,4 @@
+mod delivering;
 mod directory;
 mod fields;
 mod planning;
@@ -70,10 +71,13 @@ impl Bank {
     fn plan(&self, text: &str) -> keyturn_iso20022::Result<Vec<Instruction>> {
         let (Self { currency, directory, secret, first_version }, account) = (self, account(0));
         let now = "2027-01-05T08:00+11:00[+11:00]".parse().unwrap();
+        let (first_version, answer_within) = (*first_version, std::time::Duration::from_secs(7));
         let scheme =
-            Scheme { account, secret, currency, directory, now, first_version: *first_version };
-        let message = Message::parse(text.as_bytes())?.checked_against(directory, &account);
-        message.objection().map_or_else(|| scheme.plan(&message), Err)
+            Scheme { account, secret, currency, directory, now, first_version, answer_within };
+        let message = Message::parse(text.as_bytes())?;
+        message.objection_of(&account, directory).map_or(Ok(()), Err)?;
+        let plan = scheme.plan(&message)?;
+        plan.iter().find_map(|it| it.objection.clone()).map_or(Ok(plan), Err)
     }
 
     fn only(&self, text: &str) -> Instruction {
@@ -104,5 +108,6 @@ fn code(status: &Status) -> &'static str {
     match status {
         Status::Settled(_) => "ACSC",
         Status::Rejected(fault, _) => fault.code,
+        other => panic!("only a credit transfer is {other:?}"),
     }
 }

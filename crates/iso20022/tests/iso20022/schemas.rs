@@ -13,14 +13,14 @@ use keyturn_iso20022::{Message, Page, Statement};
 use crate::planning::faulty;
 use crate::{Bank, TRANSFER, UETR, account, edited, pay};
 
-fn public(name: &str) -> PathBuf {
+pub fn public(name: &str) -> PathBuf {
     let vectors =
         env::var_os("KEYTURN_VECTORS").expect("KEYTURN_VECTORS names the vectors' folder");
     PathBuf::from(vectors).with_file_name("iso20022").join(name)
 }
 
 #[track_caller]
-fn assert_valid(definition: &str, xml: &str) {
+pub fn assert_valid(definition: &str, xml: &str) {
     let mut xmllint = Command::new("xmllint");
     xmllint.args(["--nonet", "--noout", "--schema"]).arg(public(&format!("xsd/{definition}.xsd")));
     let mut child = xmllint.arg("-").stdin(Stdio::piped()).spawn().expect("xmllint is installed");

@@ -2,6 +2,7 @@
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context;
 use keyturn_chain::Height;
@@ -49,9 +50,12 @@ pub struct Args {
     /// For ISO 20022: the currency, such as EUR, unless the account's asset has a code
     #[arg(long, value_name = "CODE")]
     currency: Option<String>,
-    /// For ISO 20022: CSV with the columns agent,account. An agent is a BIC or a member id
+    /// For ISO 20022, until the register is on: CSV with the columns agent,account
     #[arg(long, value_name = "FILE")]
     directory: Option<PathBuf>,
+    /// For ISO 20022: how long another bank has to accept a credit transfer
+    #[arg(long, value_name = "SECONDS", default_value = "7", value_parser = answer_within)]
+    answer_within: Duration,
     #[command(flatten)]
     logs: Logs,
     #[command(flatten)]
@@ -86,12 +90,15 @@ impl Args {
             let teller = source.wait_for("the account", &light, teller).await?;
             let standing = async {
                 let asset = light.account(teller.account()).await?.0.standing.asset();
-                Ok((asset, light.asset_terms(asset).await?))
+                Ok((teller.account(), asset, light.asset_terms(asset).await?))
             };
             let asset = source.wait_for("its asset", &light, standing).await?;
-            let messaging =
-                Messaging::new(asset, secret, self.currency.as_deref(), self.directory.as_deref())
-                    .code(BAD_INPUT)?;
+            let (currency, directory) = (self.currency.as_deref(), self.directory.as_deref());
+            let messaging = Messaging::new(asset, secret, currency, directory, self.answer_within);
+            let messaging = messaging.code(BAD_INPUT)?;
+            let register = async { Ok(messaging.read_register(&light).await?) };
+            source.wait_for("the register", &light, register).await?;
+            messaging.require_one_directory().code(BAD_INPUT)?;
             let is_dated = async { Ok(light.is_dated(teller.account()).await?) };
             let is_dated = source.wait_for("its kind", &light, is_dated).await?;
             let names = is_dated.then(|| light.used_names(teller.account()));
@@ -130,6 +137,11 @@ impl Args {
             format!("on {}, the token would cross the network in the clear. {remedy}", self.listen),
         ))
     }
+}
+
+fn answer_within(text: &str) -> Result<Duration, &'static str> {
+    let seconds = text.parse().ok().filter(|it| (0.1..=86_400.0).contains(it));
+    seconds.map(Duration::from_secs_f64).ok_or("expected 0.1 to 86400 seconds")
 }
 
 /// A broken invariant in one task must not leave a gateway that takes payments and sends none.

@@ -11,7 +11,8 @@ use rayon::prelude::*;
 use super::block_on;
 use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, USAGE, failure};
-use crate::load::{Endpoints, Load, Monitor, Plan, Resends, Row, Step, nearest_rank};
+use crate::files::directory_of;
+use crate::load::{Endpoints, Load, Monitor, Payees, Plan, Resends, Row, Step, nearest_rank};
 use crate::output::{Report, progress};
 use crate::timeout::seconds;
 
@@ -74,6 +75,13 @@ pub struct Args {
     /// Wait this long for receipts after the last row was due
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds)]
     timeout: Duration,
+    /// Send each payment as a pacs.008 to another gateway's bank, and accept it from that one's inbox. With no
+    /// --gateway, it uses those of `localnet up --banks`
+    #[arg(long, conflicts_with_all = ["entries", "near"])]
+    credit_transfers: bool,
+    /// Pay all banks of the register, for which other runs then have to answer
+    #[arg(long, requires = "credit_transfers")]
+    all_banks: bool,
     #[command(flatten)]
     gateways: Endpoints,
 }
@@ -139,8 +147,13 @@ impl Args {
             return Err(failure(BAD_INPUT, format_args!("the network has {funded} test accounts")));
         }
         load.accounts.count = self.accounts.unwrap_or(default.min(funded));
+        let payees = if self.all_banks { Payees::All } else { Payees::Own };
         Ok(Load {
-            gateways: self.gateways.read()?,
+            gateways: match self.credit_transfers {
+                true => self.gateways.read_or_banks(directory_of(&self.network))?,
+                false => self.gateways.read()?,
+            },
+            credit_transfers: self.credit_transfers.then_some(payees),
             entries: self.entries.clone(),
             near: self.near,
             are_opened: self.opened,

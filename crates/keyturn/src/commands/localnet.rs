@@ -2,12 +2,13 @@
 
 use std::path::PathBuf;
 
-use keyturn_crypto::Suite;
+use keyturn_crypto::{ProtocolVersion, Rule, Suite};
 use serde_json::json;
 
 use super::block_on;
-use crate::failure::{Result, failure};
-use crate::localnet::{Init, Localnet};
+use crate::failure::{BAD_INPUT, Result, failure};
+use crate::localnet::{Bank, Banks, Init, Localnet};
+use crate::network::NETWORK_FILE;
 use crate::operator::Terms;
 use crate::output::Report;
 use crate::timeout::Timeout;
@@ -17,7 +18,17 @@ pub enum Command {
     /// Write a genesis, a home for each validator, funded test accounts and network.json
     Init(New),
     /// Init if needed, start one detached process a validator, and return once all are ready
-    Up(New),
+    Up {
+        #[command(flatten)]
+        new: New,
+        /// Also set up this many banks, each with an agent, a message key and a gateway. It takes protocol
+        /// version 7
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=Banks::MOST.into()))]
+        banks: Option<u16>,
+        /// Bank i's gateway listens on P+i [default: free ports]
+        #[arg(long, value_name = "P", requires = "banks")]
+        gateway_port: Option<u16>,
+    },
     /// Stop validators cleanly (SIGTERM), and wait for their exits
     Stop(Chosen),
     /// Kill validators (SIGKILL), and wait for their exits
@@ -38,7 +49,9 @@ pub enum Command {
         #[command(flatten)]
         terms: Terms,
     },
-    /// Stop all validators. Their files stay
+    /// Take every operator's steps to name the asset EUR, with test:0 as its issuer
+    Issuer(Place),
+    /// Stop all validators and gateways. Their files stay
     Down(Place),
 }
 
@@ -72,12 +85,12 @@ impl Command {
     pub fn run(self) -> Result<Report> {
         match self {
             Self::Init(New { place, init }) => {
-                Ok(describe(&Localnet::init(&place.dir, &init)?, "Wrote"))
+                Ok(describe(&Localnet::init(&place.dir, &init)?, "Wrote", ""))
             }
-            Self::Up(New { place, init }) => {
-                let localnet = place.adopt(Localnet::open_or_init(&place.dir, &init)?)?;
-                block_on(localnet.up())?;
-                Ok(describe(&localnet, "Running"))
+            Self::Up { new, banks, gateway_port } => new.up(banks, gateway_port),
+            Self::Issuer(place) => {
+                block_on(place.open()?.name_issuer())?;
+                Ok(Report::new(&json!({}), "The asset has a code and an issuer"))
             }
             Self::Stop(chosen) => chosen.apply("stopped", Localnet::stop),
             Self::Kill(chosen) => chosen.apply("killed", Localnet::kill),
@@ -91,6 +104,48 @@ impl Command {
             }
             Self::Down(place) => Ok(acted("stopped", &place.open()?.down()?)),
         }
+    }
+}
+
+impl New {
+    fn up(self, count: Option<u16>, gateway_port: Option<u16>) -> Result<Report> {
+        let Self { place, mut init } = self;
+        let needed = Rule::Registers.since();
+        if count.is_some() && !place.dir.join(NETWORK_FILE).exists() {
+            let version = init.protocol_version.get_or_insert(needed.max(ProtocolVersion::usual()));
+            if *version < needed {
+                return Err(failure(BAD_INPUT, format!("--banks needs protocol version {needed}")));
+            }
+        }
+        let localnet = place.adopt(Localnet::open_or_init(&place.dir, &init)?)?;
+        let known = Banks::read(&localnet.dir)?;
+        if let Some(known) =
+            known.as_ref().filter(|it| count.is_some_and(|n| it.banks.len() != usize::from(n)))
+        {
+            let cause = format!(
+                "{} has a network with --banks {}",
+                localnet.dir.display(),
+                known.banks.len()
+            );
+            return Err(failure(BAD_INPUT, cause));
+        }
+        block_on(localnet.up())?;
+        let banks = match (known, count) {
+            (Some(banks), _) => banks,
+            (None, None) => return Ok(describe(&localnet, "Running", "")),
+            (None, Some(count)) => {
+                block_on(localnet.name_issuer())?;
+                localnet.found_banks(count, gateway_port)?
+            }
+        };
+        localnet.start_gateways(&banks)?;
+        let line = |it: &Bank| {
+            format!("\nBank {}: {}, wallet {}", it.agent, it.gateway, it.wallet.display())
+        };
+        let lines = String::from_iter(banks.banks.iter().map(line));
+        let lines = format!("{lines}\nTheir token: {}", banks.token_file.display());
+        let report = describe(&localnet, "Running", &lines).with_field("banks", json!(banks.banks));
+        Ok(report.with_field("token_file", json!(banks.token_file)))
     }
 }
 
@@ -127,9 +182,10 @@ fn acted(verb: &str, indexes: &[usize]) -> Report {
     Report::new(&json!({verb: indexes}), format_args!("Validators {verb}: {list}"))
 }
 
-fn describe(localnet: &Localnet, verb: &str) -> Report {
+fn describe(localnet: &Localnet, verb: &str, more: &str) -> Report {
     let validators = &localnet.network.validators;
     let (count, file, first) = (validators.len(), localnet.network_file(), &validators[0].api);
-    let text = format!("{verb} a network of {count}: {}\nValidator 0: {first}/", file.display());
+    let text =
+        format!("{verb} a network of {count}: {}\nValidator 0: {first}/{more}", file.display());
     Report::new(&localnet.network, text)
 }

@@ -17,6 +17,7 @@ mod load;
 mod localnet;
 mod logs;
 mod member;
+mod message;
 mod node;
 mod pay;
 mod payment;
@@ -72,6 +73,9 @@ pub enum Command {
     /// Set a bank up to send ISO 20022 messages
     #[command(subcommand)]
     Member(member::Command),
+    /// Check a message that a bank has disclosed
+    #[command(subcommand)]
+    Message(message::Command),
     /// Make, open and rekey accounts, and prove balances and statements
     #[command(subcommand)]
     Account(account::Command),
@@ -136,6 +140,7 @@ impl Command {
             Self::Payment(command) => command.run(),
             Self::Gateway(args) => args.run(),
             Self::Member(command) => command.run(),
+            Self::Message(command) => command.run(),
             Self::Account(command) => command.run(),
             Self::Hold(command) => command.run(),
             Self::Terms(command) => command.run(),

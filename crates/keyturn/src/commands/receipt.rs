@@ -7,8 +7,8 @@ use anyhow::Context;
 use keyturn_api::{DetailsRecord, OutcomeKind, TransferSummary};
 use keyturn_chain::{
     AccountId, Action, Amendment, Amount, Checkpoint, CheckpointStatus, Details, End, Fact, Header,
-    Height, LogEntry, LogFact, LogReceipt, Order, Outcome, Pledge, Purpose, ReasonCode, Receipt,
-    Reference, Subject, Support, Suspension, Transfer, TransferId, Verdict,
+    Height, LogEntry, LogFact, LogReceipt, Order, Outcome, Pledge, ProofFile, Purpose, ReasonCode,
+    Receipt, Reference, Subject, Support, Suspension, Transfer, TransferId, Trust, Verdict,
 };
 use keyturn_client::{HoldState, Light, Lookup, Paid, Record, ReferenceText};
 use keyturn_payments::judge;
@@ -214,16 +214,8 @@ impl Get {
 impl Verify {
     pub fn run(self) -> Result<Report> {
         let proof = files::read_proof(&self.file)?;
-        let mut trust = self.roots.trust_for(&proof)?;
-        let header = proof.verify(&mut trust)?;
-        let status = match proof.support {
-            // No key can forge a hash path, so the checkpoint is never too old for one.
-            Support::Checkpoint(_) => CheckpointStatus::of(trust.checkpoint(), None),
-            Support::Certificate { .. } => trust.checkpoint_status(),
-        };
-        if let Some(warning) = status.warning() {
-            progress(format_args!("warning: {warning}"));
-        }
+        let (status, trust) = verify_proof(&proof, &self.roots)?;
+        let header = proof.subject.header();
         let (mut fields, mut text) = describe(&proof.subject);
         if let Some(expected) = &self.reference {
             require_reference(&proof.subject, expected)?;
@@ -247,6 +239,21 @@ impl Verify {
         (fields["ok"], fields["proved_by"]) = (json!(ok), json!(proved_by));
         Ok(verified_report(status, fields, format_args!("{text}\nverified {how}")).ok_if(ok))
     }
+}
+
+/// Checks all of `proof`, and warns if it is not anchored.
+pub fn verify_proof(proof: &ProofFile, roots: &Roots) -> Result<(CheckpointStatus, Trust)> {
+    let mut trust = roots.trust_for(proof)?;
+    proof.verify(&mut trust)?;
+    let status = match proof.support {
+        // No key can forge a hash path, so the checkpoint is never too old for one.
+        Support::Checkpoint(_) => CheckpointStatus::of(trust.checkpoint(), None),
+        Support::Certificate { .. } => trust.checkpoint_status(),
+    };
+    if let Some(warning) = status.warning() {
+        progress(format_args!("warning: {warning}"));
+    }
+    Ok((status, trust))
 }
 
 fn record_of(subject: &Subject) -> Option<Record> {

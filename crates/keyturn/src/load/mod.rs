@@ -16,7 +16,7 @@ use keyturn_chain::{AccountKind, Checkpoint, Genesis, Height};
 use keyturn_client::{Client, Light, Options};
 use keyturn_crypto::{Rule, Suite};
 
-pub use self::gateways::{Endpoint, Endpoints};
+pub use self::gateways::{Endpoint, Endpoints, Payees};
 pub use self::monitor::Monitor;
 pub use self::plan::{Plan, Step};
 pub use self::record::{Fate, Resends, Row, Summary, Timed, Timing, nearest_rank};
@@ -42,6 +42,8 @@ pub struct Load {
     pub nodes: Vec<String>,
     /// If there are any, each row is a request to one, and a row's `entry` is a place in this list.
     pub gateways: Vec<Endpoint>,
+    /// If given, each of those requests is a credit transfer.
+    pub credit_transfers: Option<Payees>,
     /// If given, only the rows that enter at one of these are sent. Other runs can send the rest.
     pub entries: Option<Vec<usize>>,
     /// Whether the client chooses each row's node itself.
@@ -95,6 +97,7 @@ impl Load {
             genesis,
             nodes: network.apis(),
             gateways: Vec::new(),
+            credit_transfers: None,
             entries: None,
             near: false,
             accounts: TestAccounts::read(files::directory_of(network_file))?,
@@ -134,6 +137,8 @@ impl Load {
         }
         if !self.gateways.is_empty() {
             let callers = gateways::Callers::connect(self.gateways, signing, self.patience).await?;
+            let callers =
+                callers.making(self.credit_transfers, client.light(), self.patience).await?;
             let lead = lead_until(self.start_at, Duration::ZERO)?;
             let run = run::Run::new(monitor.clone(), true, self.busy_patience, lead);
             return Ok(callers.offer(run, &client, rows, self.patience).await);

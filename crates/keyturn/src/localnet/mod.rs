@@ -1,5 +1,6 @@
 //! A test network whose keys are all in one directory, with one process a validator.
 
+mod banks;
 mod builds;
 mod init;
 mod options;
@@ -12,6 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+pub use banks::{Bank, Banks, running_gateway};
 pub use builds::Builds;
 use keyturn_chain::control::Change;
 use keyturn_chain::{Genesis, Height};
@@ -160,8 +162,9 @@ impl Localnet {
         self.signal(indexes, Signal::CONT).map(indexes_of)
     }
 
-    /// Stops all, and kills those that do not stop. Returns those that ran.
+    /// Stops all and any banks' gateways, and kills those that do not stop. Returns the validators that ran.
     pub fn down(&self) -> Result<Vec<usize>> {
+        self.kill_gateways()?;
         let impatient = Self { timeout: self.timeout.min(Duration::from_secs(10)), ..self.clone() };
         impatient.stop(&self.all()).or_else(|_| self.kill(&self.all()))
     }

@@ -78,11 +78,7 @@ impl Process {
 
     /// The error for a node that should be running, with its last words.
     pub fn exited(&self) -> anyhow::Error {
-        let log = fs::read_to_string(&self.log).unwrap_or_default();
-        let words = log.rsplit_once("error: ").map(|(_, error)| error).or(log.lines().last());
-        let words = words.and_then(|words| words.lines().next()).unwrap_or("it left no message");
-        let (name, log) = (self.name(), self.log.display());
-        failure("exited", format_args!("{name} has exited: {words} (see {log})"))
+        last_words(&self.name(), &self.log)
     }
 
     fn name(&self) -> String {
@@ -93,16 +89,34 @@ impl Process {
         &self,
         what: &str,
         deadline: Instant,
-        mut is_done: impl FnMut() -> Result<bool>,
+        is_done: impl FnMut() -> Result<bool>,
     ) -> Result<()> {
-        while !is_done()? {
-            if Instant::now() > deadline {
-                return Err(failure(TIMEOUT, format!("{} did not {what} in time", self.name())));
-            }
-            thread::sleep(POLL);
-        }
-        Ok(())
+        wait(&self.name(), what, deadline, is_done)
     }
+}
+
+/// The error for the process `name`, which has exited and has written `log`.
+pub(super) fn last_words(name: &str, log: &Path) -> anyhow::Error {
+    let text = fs::read_to_string(log).unwrap_or_default();
+    let words = text.rsplit_once("error: ").map(|(_, error)| error).or(text.lines().last());
+    let words = words.and_then(|words| words.lines().next()).unwrap_or("it left no message");
+    failure("exited", format_args!("{name} has exited: {words} (see {})", log.display()))
+}
+
+/// Waits for the process `name` to do `what`.
+pub(super) fn wait(
+    name: &str,
+    what: &str,
+    deadline: Instant,
+    mut is_done: impl FnMut() -> Result<bool>,
+) -> Result<()> {
+    while !is_done()? {
+        if Instant::now() > deadline {
+            return Err(failure(TIMEOUT, format!("{name} did not {what} in time")));
+        }
+        thread::sleep(POLL);
+    }
+    Ok(())
 }
 
 /// Whether every thread of the process has ended, though its parent may not have collected it.

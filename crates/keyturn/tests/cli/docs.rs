@@ -152,6 +152,16 @@ fn a_bank_pays_once_through_two_gateways_and_hears_of_a_payment_with_curl() {
         (r#"{"payments":[{"#, 1),
         (r#""balance":"998200","held":"0""#, 1),
         (r#""closing_balance":"998200""#, 1),
+        // Both banks' answers and the inbox's, and then the return's.
+        ("<TxSts>ACSC</TxSts>", 4),
+        ("<Cd>AC04</Cd>", 3),
+        ("<Cd>AB05</Cd>", 1),
+        ("<TxSts>ACTC</TxSts>", 1),
+        ("<TxSts>PDNG</TxSts>", 1),
+        (r#""kind":"camt.056""#, 1),
+        (r#""kind":"pacs.004""#, 1),
+        ("pacs.008, settled in block", 1),
+        (r#""error""#, 1),
     ] {
         assert_eq!(output.matches(words).count(), count, "{words} in:\n{output}");
     }

@@ -196,6 +196,8 @@ fn kill_nodes(directory: &Path) {
         if let Ok(Some(pid)) = process.signal(Signal::KILL) {
             let _ = process.await_exit(pid, Instant::now() + DEADLINE);
         }
+    } else if let Some(pid) = keyturn::localnet::running_gateway(directory) {
+        let _ = rustix::process::kill_process(pid, Signal::KILL);
     } else if let Ok(entries) = fs::read_dir(directory) {
         entries.flatten().for_each(|entry| kill_nodes(&entry.path()));
     }

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use futures_util::{StreamExt, stream};
-use keyturn_chain::{Entry, Height, Outcome as Verdict, Reference};
+use keyturn_chain::{Entry, Height, Outcome as Verdict, Reference, Role, TransferId};
 use keyturn_client::Light;
 
 use crate::load::{Fate, Outcome, Row};
@@ -62,13 +62,20 @@ impl<'a> Books<'a> {
     }
 
     fn enter(&mut self, entry: &Entry) {
-        let known = self.rows.get_mut(&entry.reference).filter(|_| entry.role.is_senders());
+        // A credit transfer's outcome is the end of its hold.
+        let is_last = entry.role == Role::Debtor
+            || (entry.role.is_senders() && entry.outcome != Verdict::Held);
+        let known = self.rows.get_mut(&entry.reference).filter(|_| is_last);
         let Some((row, is_shown)) = known else { return };
         let fate = if entry.outcome == Verdict::Settled { Fate::Settled } else { Fate::Rejected };
         let fault = match row.outcome {
             _ if std::mem::replace(is_shown, true) => "has two outcomes",
             _ if (row.to, row.amount) != (entry.counterparty, entry.amount) => "was changed",
             Fate::Unanswered => return row.id = entry.transfer,
+            // A report names no order.
+            said if said == fate && row.height.is_none() && row.id == TransferId::default() => {
+                return (row.id, row.height) = (entry.transfer, Some(entry.height));
+            }
             said if (row.id, row.height, said) == (entry.transfer, Some(entry.height), fate) => {
                 return;
             }
@@ -86,7 +93,7 @@ impl<'a> Books<'a> {
 
 #[cfg(test)]
 mod tests {
-    use keyturn_chain::{AccountId, Amount, Details, Role, TransferId};
+    use keyturn_chain::{AccountId, Amount, Details};
 
     use super::*;
 

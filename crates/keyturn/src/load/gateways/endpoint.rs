@@ -1,14 +1,15 @@
 //! One gateway, as a load calls it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use keyturn_gateway::wire::{AccountAnswer, PaymentAnswer};
+use keyturn_gateway::wire::AccountAnswer;
 use keyturn_gateway::{Token, paths};
-use reqwest::{StatusCode, Url};
+use reqwest::{Method, StatusCode, Url};
 
 use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
+use crate::localnet::Banks;
 
 /// Each carries 8,192 open requests, so together they can fill a gateway.
 const CONNECTIONS: usize = 8;
@@ -39,7 +40,7 @@ pub struct Endpoint {
 
 pub(super) struct Connected {
     pub account: AccountAnswer,
-    payments: Url,
+    url: Url,
     token: String,
     connections: Vec<reqwest::Client>,
 }
@@ -52,6 +53,17 @@ pub(super) enum Miss {
 }
 
 impl Endpoints {
+    /// As [`Self::read`]. If there are none, it takes those of the banks of the test network in `dir`.
+    pub fn read_or_banks(&self, dir: &Path) -> Result<Vec<Endpoint>> {
+        if !self.urls.is_empty() {
+            return self.read();
+        }
+        let none = || failure(USAGE, "--credit-transfers needs --gateway, or a network with banks");
+        let Banks { token_file, banks } = Banks::read(dir)?.ok_or_else(none)?;
+        let urls = banks.iter().map(|it| it.gateway.parse()).collect::<Result<_, _>>()?;
+        Self { urls, token_file: vec![token_file], ..*self }.read()
+    }
+
     pub fn read(&self) -> Result<Vec<Endpoint>> {
         if ![1, self.urls.len()].contains(&self.token_file.len()) {
             return Err(failure(USAGE, "give --token-file once, or once for each --gateway"));
@@ -84,12 +96,7 @@ impl Endpoint {
             }
             tokio::time::sleep(CONNECT_PAUSE).await;
         };
-        Ok(Connected {
-            account,
-            payments: url.join(paths::PAYMENTS)?,
-            token: self.token,
-            connections,
-        })
+        Ok(Connected { account, url, token: self.token, connections })
     }
 
     pub fn client(&self) -> reqwest::Result<reqwest::Client> {
@@ -101,24 +108,26 @@ impl Endpoint {
 }
 
 impl Connected {
-    pub async fn pay(&self, body: &str) -> Result<PaymentAnswer, Miss> {
-        let request =
-            self.connections[rand::random_range(0..CONNECTIONS)].post(self.payments.clone());
+    /// The body of an answer of 200.
+    pub async fn call(&self, method: Method, path: &str, body: &str) -> Result<Vec<u8>, Miss> {
+        let url = self.url.join(path).map_err(|cause| Miss::Refused(cause.to_string()))?;
+        let request = self.connections[rand::random_range(0..CONNECTIONS)].request(method, url);
         let sent = request.bearer_auth(&self.token).body(body.to_owned()).send();
         let response = sent.await.or(Err(Miss::Unknown))?;
         let (status, body) = (response.status(), response.bytes().await.or(Err(Miss::Unknown))?);
-        let refused = || {
-            Miss::Refused(format!(
-                "{} answered {status}: {:.400}",
-                self.payments,
-                String::from_utf8_lossy(&body)
-            ))
-        };
         match status {
-            StatusCode::OK => serde_json::from_slice(&body).map_err(|_| refused()),
+            StatusCode::OK => Ok(body.into()),
             StatusCode::TOO_MANY_REQUESTS => Err(Miss::Busy),
             _ if status.is_server_error() => Err(Miss::Unknown),
-            _ => Err(refused()),
+            _ => Err(self.refusal(status, &body)),
         }
+    }
+
+    pub fn refusal(&self, status: StatusCode, body: &[u8]) -> Miss {
+        Miss::Refused(format!(
+            "{} answered {status}: {:.400}",
+            self.url,
+            String::from_utf8_lossy(body)
+        ))
     }
 }

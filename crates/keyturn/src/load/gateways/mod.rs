@@ -2,28 +2,36 @@
 
 mod check;
 mod endpoint;
+mod transfers;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
+use itertools::Itertools;
 use keyturn_api::OutcomeKind;
-use keyturn_chain::{AccountKind, Reference, TransferId};
-use keyturn_client::Client;
+use keyturn_chain::{AccountKind, Height, Reference, TransferId};
+use keyturn_client::{Client, Light};
 use keyturn_crypto::Hash;
+use keyturn_gateway::paths;
 use keyturn_gateway::wire::PaymentAnswer;
+use reqwest::{Method, StatusCode};
 use serde_json::json;
 use tokio::sync::watch;
-use tokio::time::{sleep, sleep_until};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, sleep_until, timeout};
 
 use self::endpoint::{Connected, Miss};
 pub use self::endpoint::{Endpoint, Endpoints};
+use self::transfers::Banks;
+pub use self::transfers::Payees;
 use super::plan::{Planned, Rows};
 use super::run::{Run, millis};
 use super::signing::Signing;
 use super::{Fate, Outcome, Row};
 use crate::failure::Result;
 use crate::period::now_ms;
+use crate::timeout::Timeout;
 
 /// How long a row pauses once every copy has failed it.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -33,16 +41,47 @@ pub(super) struct Callers {
     receivers: Signing,
     /// Makes the references of this run differ from those of any other.
     salt: u128,
+    /// `None` unless it makes credit transfers.
+    banks: Option<Banks>,
+    /// For each account, its first gateway and the end of its inbox before the run.
+    inboxes: Vec<(usize, String)>,
 }
+
+/// What a gateway says of a row. A report has no id and no height.
+type Said = (TransferId, Option<Height>, Fate);
 
 impl Callers {
     pub async fn connect(
         endpoints: Vec<Endpoint>,
         receivers: Signing,
         patience: Duration,
-    ) -> Result<Arc<Self>> {
+    ) -> Result<Self> {
         let gateways = try_join_all(endpoints.into_iter().map(|it| it.connect(patience))).await?;
-        Ok(Arc::new(Self { gateways, receivers, salt: rand::random() }))
+        Ok(Self { gateways, receivers, salt: rand::random(), banks: None, inboxes: Vec::new() })
+    }
+
+    /// With `payees`, it makes credit transfers.
+    pub async fn making(
+        mut self,
+        payees: Option<Payees>,
+        light: &Light,
+        timeout: Duration,
+    ) -> Result<Arc<Self>> {
+        if let Some(payees) = payees {
+            self.banks = Some(Banks::read(light, &self.gateways, payees).await?);
+            let firsts = (0..self.gateways.len()).unique_by(|&it| self.gateways[it].account.id);
+            let ends = try_join_all(firsts.map(async |entry| {
+                Ok((entry, self.inbox(entry, "now", 0).await.map_err(anyhow::Error::msg)?.cursor))
+            }));
+            self.inboxes = Timeout { timeout }.wait_for("the banks' inboxes", ends).await?;
+        }
+        Ok(self.into())
+    }
+
+    /// The gateway `entry`, and then the others of its account.
+    fn copies(&self, entry: usize) -> impl Iterator<Item = &Connected> {
+        let (before, from_entry) = self.gateways.split_at(entry);
+        from_entry.iter().chain(before).filter(move |it| it.account.id == from_entry[0].account.id)
     }
 
     /// Sends `rows`, and then holds every answer against the senders' verified statements.
@@ -63,7 +102,16 @@ impl Callers {
                 tokio::spawn(self.clone().call(run.clone(), planned, give_up.subscribe()));
             }
         };
+        let accept = |(entry, cursor)| self.clone().accept_all(entry, cursor);
+        let mut answering = JoinSet::from_iter(self.inboxes.iter().cloned().map(accept));
         let mut outcome = run.drive(client, patience, send).await;
+        if let Some(banks) = &self.banks {
+            drop(timeout(patience, banks.await_quiet()).await);
+        }
+        if let Some(Ok(cause)) = answering.try_join_next() {
+            outcome.warning = Some(format!("a bank has stopped answering, since {cause}"));
+        }
+        drop(answering);
         check::against_statements(client.light(), before, &mut outcome, |row| self.reference(row))
             .await;
         outcome
@@ -71,7 +119,8 @@ impl Callers {
 
     fn reference(&self, row: u64) -> Reference {
         let hash = Hash::raw(&(self.salt ^ u128::from(row)).to_le_bytes());
-        Reference(*hash.0.first_chunk().expect("a hash is longer"))
+        let bytes = *hash.0.first_chunk().expect("a hash is longer");
+        Reference(uuid::Builder::from_random_bytes(bytes).into_uuid().into_bytes())
     }
 
     async fn call(
@@ -82,10 +131,22 @@ impl Callers {
     ) {
         let Planned { row, due, payment, .. } = planned;
         let entry = planned.entry.expect("a drawn row has an entry");
-        let (sender, to, amount) =
-            (&self.gateways[entry].account, self.receivers.id(payment.to), payment.amount);
-        let created = (sender.kind == AccountKind::Dated).then(now_ms);
-        let body = json!({"reference": self.reference(row), "to": to, "amount": amount, "created": created});
+        let (sender, reference, amount) =
+            (&self.gateways[entry].account, self.reference(row), payment.amount);
+        let (to, body) = match &self.banks {
+            Some(banks) => banks.transfer(sender.id, payment.to, reference, amount),
+            None => {
+                let (to, created) = (
+                    self.receivers.id(payment.to),
+                    (sender.kind == AccountKind::Dated).then(now_ms),
+                );
+                (
+                    to,
+                    json!({"reference": reference, "to": to, "amount": amount, "created": created})
+                        .to_string(),
+                )
+            }
+        };
         {
             let summary = &mut run.monitor.0.log.lock().tally.summary;
             let lag = millis(run.start.elapsed().saturating_sub(due));
@@ -93,17 +154,12 @@ impl Callers {
                 (summary.offered + 1, summary.max_send_lag_ms.max(lag));
         }
         let ending = tokio::select! {
-            ending = self.insist(&run, entry, body.to_string()) => ending,
+            ending = self.insist(&run, entry, &body) => ending,
             _ = give_up.changed() => Err(Fate::Unanswered),
         };
         let done_ms = ending.is_ok().then(|| millis(run.start.elapsed()));
-        let (id, height, outcome) = match ending {
-            Ok(paid) if paid.outcome == OutcomeKind::Settled => {
-                (paid.id, paid.height, Fate::Settled)
-            }
-            Ok(paid) => (paid.id, paid.height, Fate::Rejected),
-            Err(fate) => (TransferId::default(), None, fate),
-        };
+        let (id, height, outcome) =
+            ending.unwrap_or_else(|fate| (TransferId::default(), None, fate));
         let row = Row {
             row,
             id,
@@ -120,21 +176,30 @@ impl Callers {
         log.rows.push(row);
     }
 
+    async fn pay(&self, gateway: &Connected, body: &str) -> Result<Said, Miss> {
+        let path = if self.banks.is_some() { paths::ISO_20022 } else { paths::PAYMENTS };
+        let answer = gateway.call(Method::POST, path, body).await?;
+        let said = match self.banks {
+            Some(_) => transfers::fate(&answer).map(|fate| (TransferId::default(), None, fate)),
+            None => serde_json::from_slice(&answer).ok().map(|it: PaymentAnswer| {
+                let is_settled = it.outcome == OutcomeKind::Settled;
+                (it.id, it.height, if is_settled { Fate::Settled } else { Fate::Rejected })
+            }),
+        };
+        said.ok_or_else(|| gateway.refusal(StatusCode::OK, &answer))
+    }
+
     /// Sends `body` to the gateway `entry`, and again to its account's copies in turn until one decides.
-    async fn insist(&self, run: &Run, entry: usize, body: String) -> Result<PaymentAnswer, Fate> {
+    async fn insist(&self, run: &Run, entry: usize, body: &str) -> Result<Said, Fate> {
         let (start, mut may_be_taken, mut is_repeat) = (Instant::now(), false, false);
-        let (before, from_entry) = self.gateways.split_at(entry);
         loop {
-            for copy in from_entry.iter().chain(before) {
-                if copy.account.id != from_entry[0].account.id {
-                    continue;
-                }
+            for copy in self.copies(entry) {
                 if std::mem::replace(&mut is_repeat, true) {
                     let summary = &mut run.monitor.0.log.lock().tally.summary;
                     summary.resent += 1;
                     summary.copied += u64::from(may_be_taken);
                 }
-                match copy.pay(&body).await {
+                match self.pay(copy, body).await {
                     Ok(answer) => return Ok(answer),
                     Err(Miss::Busy) => {}
                     Err(Miss::Unknown) => may_be_taken = true,

@@ -2,6 +2,7 @@
 
 mod access;
 mod atomic;
+mod banks;
 mod clearing;
 mod copies;
 mod directory;

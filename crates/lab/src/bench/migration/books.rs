@@ -3,7 +3,7 @@
 use hashbrown::HashMap;
 use itertools::{EitherOrBoth, Itertools};
 use keyturn::load::{Fate, Timed};
-use keyturn_chain::{AccountId, Action, Body, Genesis, Height, Outcome};
+use keyturn_chain::{AccountId, Action, Body, Genesis, Height, Order, Outcome};
 use rayon::slice::ParallelSliceMut;
 use serde::Serialize;
 
@@ -53,17 +53,26 @@ pub struct Differences {
 impl Page {
     pub fn of(height: Height, body: &Body) -> Self {
         let orders = body.transfers.iter().map(|(transfer, outcome)| (&transfer.order, outcome));
-        let paid = orders.filter(|(order, _)| !matches!(order.action, Action::Open { .. }));
+        // A credit transfer counts once: as the end of its hold, or as the rejection of that.
+        let paid = orders.filter(|(order, outcome)| match order.action {
+            Action::Open { .. } | Action::Amend(_) | Action::Publish(_) => false,
+            Action::End(_) => !outcome.is_rejected(),
+            _ => **outcome != Outcome::Held,
+        });
         let payments = paid.map(|(order, outcome)| {
-            let (_, to, amount) = order.effect();
+            let ((_, to, amount), from) = (order.effect(), payer(order));
             let fate = if *outcome == Outcome::Settled { Fate::Settled } else { Fate::Rejected };
-            Listed { mark: Mark::of(order.id(), order.sender, to, amount), height, fate }
+            Listed { mark: Mark::of(order.id(), from, to, amount), height, fate }
         });
         let signed = body.signed_transfers().unwrap_or_default();
         let lengths = [borsh::object_length(body), borsh::object_length(&signed)];
         let [body, payment] = lengths.map(|length| length.expect("it was decoded"));
         Self { height, size: Size { body, payment }, payments: payments.collect() }
     }
+}
+
+fn payer(order: &Order) -> AccountId {
+    order.pledge(0).map_or(order.sender, |it| it.sender)
 }
 
 impl Books {
@@ -82,13 +91,18 @@ impl Books {
         self.height = page.height;
         self.sizes.push(page.size);
         self.payments.extend(page.payments);
-        for (transfer, _) in body.transfers.iter().filter(|(_, it)| *it == Outcome::Settled) {
+        for (transfer, outcome) in body.transfers.iter().filter(|(_, it)| !it.is_rejected()) {
             let (order, (_, to, amount)) = (&transfer.order, transfer.order.effect());
             // A load opens its accounts of other suites, which had nothing in genesis.
             let is_new = matches!(order.action, Action::Open { .. });
             let lacked = if is_new { self.opening_balance } else { 0 };
-            self.moved.entry(order.sender).or_default().0 -= i128::from(amount.0);
-            self.moved.entry(to).or_default().0 += i128::from(amount.0) - lacked;
+            if order.pledge(0).is_none() {
+                self.moved.entry(order.sender).or_default().0 -= i128::from(amount.0);
+            }
+            if *outcome != Outcome::Held {
+                let gainer = if *outcome == Outcome::Settled { to } else { payer(order) };
+                self.moved.entry(gainer).or_default().0 += i128::from(amount.0) - lacked;
+            }
         }
         for posting in &body.postings {
             let moved = i128::from(posting.balance.0) - self.opening_balance;
@@ -121,7 +135,7 @@ impl Books {
 #[cfg(test)]
 mod tests {
     use keyturn::load::Row;
-    use keyturn_chain::{Amount, Order, Posting, Reference, Transfer};
+    use keyturn_chain::{Amount, Posting, Reference, Transfer};
     use keyturn_crypto::Hash;
 
     use super::*;

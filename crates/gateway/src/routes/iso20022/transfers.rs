@@ -1,29 +1,26 @@
-//! Credit transfers in ISO 20022.
+//! Pays a pacs.008, and gives each transaction its status.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::State;
-use futures_util::future::{OptionFuture, join_all};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::future::{join_all, try_join_all};
 use jiff::ZonedDateTime;
 use keyturn_api::limits::COMMIT_TIMEOUT;
-use keyturn_chain::{Action, LogProof, Reference};
-use keyturn_client::{Error, Name, Paid, Payment, Record};
-use keyturn_crypto::MemberSecret;
-use keyturn_iso20022::{Currency, Ending, Instruction, MAX_BYTES, Message, Proved, Scheme, Status};
+use keyturn_chain::{Action, Pledge, Reference};
+use keyturn_client::{Error, Letter, Name, Paid, Payment, Record};
+use keyturn_iso20022::{Currency, Ending, Instruction, Message, Scheme, Status};
 use keyturn_names::Claim;
 use keyturn_payments::period::now_ms;
-use keyturn_serve::extract::{Payload, typed};
-use tokio::time::{Instant, timeout};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout, timeout_at};
 
-use super::pay::conflict;
+use super::{Size, proved, stalled};
+use crate::messaging::require_directory;
+use crate::post::Reader;
 use crate::refusal::{Answer, Refusal};
-use crate::wire::ErrorBody;
-use crate::{App, in_time, paths};
+use crate::routes::pay::conflict;
+use crate::{App, in_time, members};
 
-pub const XML: &str = "application/xml";
 const RECEIPTS_AT_ONCE: usize = 32;
 /// A message's cancellations leave in waves. The first has this many, and each that takes under
 /// `QUICK_WAVE` beside its blocks is followed by a larger one.
@@ -32,9 +29,6 @@ const QUICK_WAVE: Duration = Duration::from_secs(2);
 /// Lets a payment's own time limit come first, which counts it as in doubt.
 const GRACE: Duration = Duration::from_secs(1);
 
-/// A message up to this size takes less time to read or answer than to hand to another thread.
-const SHORT_BYTES: usize = 8 << 10;
-
 /// The first outcome under a transaction's own reference, or under another spelling of its name.
 type Known = (Reference, Record);
 /// A message's transactions, and the outcome of each.
@@ -42,40 +36,17 @@ type Ended = (Vec<Instruction>, Vec<Known>);
 /// A transaction, and the place for its outcome.
 type Open<'a> = (&'a mut Instruction, &'a mut Option<Known>);
 
-/// Pays each transaction of a pacs.008 once, and answers with a pacs.002 once all have their outcome.
-#[utoipa::path(post, path = paths::ISO_20022, tag = "payments", request_body(content = String, content_type = XML), responses(
-    (status = OK, body = String, content_type = XML, description = "A pacs.002.001.10, with ACSC or RJCT for each transaction."),
-    (status = BAD_REQUEST, body = ErrorBody, description = "It is no pacs.008, has an element that is refused, or a transaction lacks what names it. This request has sent nothing."),
-    (status = CONFLICT, body = ErrorBody, description = "The payment `first` has the reference of a transaction, and may be that one. The others may be paid."),
-))]
-pub async fn transfer(State(app): State<Arc<App>>, body: Payload<MAX_BYTES>) -> Answer {
-    let messaging = &app.gateway.messaging;
-    messaging.require_directory()?;
-    let size = if body.bytes.len() <= SHORT_BYTES { Size::Short } else { Size::Long };
-    let (message, _room) = app.parse(body, size).await?;
-    let request = Request { message: message.into(), size, secret: messaging.secret.get().await? };
-    if !app.light().has_log() && !Box::pin(app.light().has_log_now()).await? {
-        return Err(Refusal::new(501, "not_configured", "ISO 20022 needs protocol version 5"));
-    }
-    let ended = match messaging.currency(app.light()).await {
-        Ok(currency) => app.settle(&request, currency).await?,
-        Err(refusal) => {
-            Box::pin(app.past_outcomes(&request)).await.ok().flatten().ok_or(refusal)?
-        }
-    };
-    let marked = app.marked(&ended).await?;
-    let statuses = stream::iter(ended.0.into_iter().zip(ended.1).zip(marked))
-        .map(|((instruction, first), is_marked)| app.status(instruction, first, is_marked))
-        .buffered(RECEIPTS_AT_ONCE);
-    let (statuses, message): (Vec<_>, _) = (statuses.try_collect().await?, request.message);
-    size.run(move || Ok(typed(XML, message.report(&statuses, rand::random(), now_ms())))).await
-}
-
-/// A message, and what its plan needs.
-struct Request {
+/// A pacs.008, and when it came.
+pub struct Request {
     message: Arc<Message>,
     size: Size,
-    secret: Arc<MemberSecret>,
+    came: (Instant, ZonedDateTime),
+}
+
+impl Request {
+    pub(super) fn new(message: Arc<Message>, size: Size) -> Self {
+        Self { message, size, came: (Instant::now(), ZonedDateTime::now()) }
+    }
 }
 
 /// What all orders of one message share.
@@ -85,86 +56,94 @@ struct Sending {
     is_alone: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Size {
-    Short,
-    Long,
-}
-
-impl Size {
-    /// Does `work` on a message of this size.
-    async fn run<T: Send + 'static>(
-        self,
-        work: impl FnOnce() -> Answer<T> + Send + 'static,
-    ) -> Answer<T> {
-        match self {
-            Self::Short => work(),
-            Self::Long => off_thread(work).await,
-        }
-    }
-}
-
-/// Reading or writing a long document would hold up the payments on this thread.
-pub async fn off_thread<T: Send + 'static>(
-    work: impl FnOnce() -> Answer<T> + Send + 'static,
-) -> Answer<T> {
-    tokio::task::spawn_blocking(work).await.map_err(|error| Refusal::new(500, "internal", error))?
-}
-
-fn proved(Record { id, height, outcome }: Record) -> Proved {
-    Proved { id, height, outcome }
-}
-
 impl App {
-    /// The message, and what it counts for toward the limits for as long as its transactions wait.
-    async fn parse(
+    pub(super) async fn pay_transfers(
         &self,
-        body: Payload<MAX_BYTES>,
-        size: Size,
-    ) -> Answer<(Message, impl Send + use<>)> {
-        let turn = (size == Size::Long).then(|| self.parsed.clone().acquire_owned());
-        let (turn, room) = (OptionFuture::from(turn).await, self.transactions.clone());
-        let (directory, account) =
-            (self.gateway.messaging.directory.clone(), self.teller().account());
-        size.run(move || {
-            let _turn = turn;
-            let message = Message::parse(&body.bytes).map_err(Refusal::malformed)?;
-            let message = message.checked_against(&directory, &account);
-            let places = room.try_acquire_many_owned(message.count() as u32);
-            Ok((message, (places.map_err(|_| Refusal::busy("transactions"))?, body)))
-        })
-        .await
+        request: &Request,
+        known: Answer<members::Known>,
+    ) -> Answer<String> {
+        let messaging = &self.gateway.messaging;
+        let last = known.clone().unwrap_or_else(|_| messaging.members.last());
+        require_directory(&last.roll)?;
+        let keys = messaging.secret.get(last.roll.mailbox.as_ref()).await?;
+        if !self.light().has_log() && !Box::pin(self.light().has_log_now()).await? {
+            return Err(Refusal::new(501, "not_configured", "ISO 20022 needs protocol version 5"));
+        }
+        let currency = match known {
+            Ok(_) => messaging.currency(self.light()).await,
+            Err(refusal) => Err(stalled(refusal)),
+        };
+        let reader = |currency| Reader { known: last, keys, currency };
+        let (ended, _window) = match currency {
+            Ok(currency) => self.settle(request, &reader(currency)).await?,
+            Err(refusal) => {
+                let past = Box::pin(self.past_outcomes(request, reader)).await;
+                (past.ok().flatten().ok_or(refusal)?, None)
+            }
+        };
+        let (marked, until) = (self.marked(&ended).await?, self.patience_from(request.came.0));
+        let receipts = &Semaphore::new(RECEIPTS_AT_ONCE);
+        let statuses =
+            ended.0.into_iter().zip(ended.1).zip(marked).map(|((it, first), is_marked)| {
+                self.status(it, first, is_marked, (receipts, until))
+            });
+        let (statuses, message) = (try_join_all(statuses).await?, request.message.clone());
+        request.size.run(move || Ok(message.report(&statuses, rand::random(), now_ms()))).await
     }
 
-    async fn plan(&self, request: &Request, currency: Currency) -> Answer<Vec<Instruction>> {
-        let (directory, account) =
-            (self.gateway.messaging.directory.clone(), self.teller().account());
-        let (message, secret) = (request.message.clone(), request.secret.clone());
-        let first_version = self.light().genesis().version;
+    /// The first instruction has any objection to the message.
+    pub(super) async fn plan(
+        &self,
+        request: &Request,
+        reader: &Reader,
+    ) -> Answer<Vec<Instruction>> {
+        let (reader, message, now) =
+            (reader.clone(), request.message.clone(), request.came.1.clone());
+        let (account, first_version) = (self.teller().account(), self.light().genesis().version);
+        let (answer_within, turn) =
+            (self.gateway.messaging.answer_within, self.turn(request.size).await);
         let plan = move || {
-            let (secret, currency, directory, now) =
-                (&*secret, &currency, &*directory, ZonedDateTime::now());
-            let scheme = Scheme { account, secret, currency, directory, now, first_version };
-            scheme.plan(&message).map_err(Refusal::malformed)
+            let (_turn, secret, directory) =
+                (turn, &reader.keys.secret, &reader.known.roll.directory);
+            let currency = &reader.currency;
+            let scheme =
+                Scheme { account, secret, currency, directory, now, first_version, answer_within };
+            let mut plan = scheme.plan(&message).map_err(Refusal::malformed)?;
+            plan[0].objection =
+                message.objection_of(&account, directory).or(plan[0].objection.take());
+            Ok(plan)
         };
         request.size.run(plan).await
     }
 
-    /// Gives each transaction an outcome, unless it has one.
-    async fn settle(&self, request: &Request, currency: Currency) -> Answer<Ended> {
-        let mut plan = self.plan(request, currency).await?;
-        let known = self.known_outcomes(&request.message, &plan).await?;
+    /// Gives each transaction an outcome, unless it has one. The feed runs while the second result lives.
+    async fn settle(
+        &self,
+        request: &Request,
+        reader: &Reader,
+    ) -> Answer<(Ended, Option<impl Send + use<>>)> {
+        let mut plan = self.plan(request, reader).await?;
+        let is_crowded = |it: &Instruction| matches!(&it.action, Action::Message(it) if !self.waiting.has_room_for(&it.receiver));
+        if plan.iter().any(is_crowded) {
+            return Err(Refusal::busy("credit transfers to one bank"));
+        }
+        let window = plan.iter().any(|it| it.delivery.is_some()).then(|| self.post.feed.watch());
+        let known = self.known_outcomes(&plan).await?;
         let outcomes = timeout(COMMIT_TIMEOUT + GRACE, self.outcomes(&mut plan, known)).await;
-        Ok((plan, outcomes.map_err(|_| Refusal::undecided())??))
+        Ok(((plan, outcomes.map_err(|_| Refusal::undecided())??), window))
     }
 
     /// `None` unless the log has an outcome for each transaction. It sends nothing, and so needs only the
     /// currency as it was at those outcomes, which a halted chain still proves.
-    async fn past_outcomes(&self, request: &Request) -> Answer<Option<Ended>> {
+    async fn past_outcomes(
+        &self,
+        request: &Request,
+        reader: impl FnOnce(Currency) -> Reader,
+    ) -> Answer<Option<Ended>> {
         let (light, account) = (self.light(), self.teller().account());
         let currency_since = |height| self.gateway.messaging.currency_since(light, account, height);
         let currency = currency_since(light.height()).await?;
-        let plan = self.plan(request, currency.clone()).await?;
+        let plan = self.plan(request, &reader(currency.clone())).await?;
         let Some(known) = Option::<Vec<_>>::from_iter(self.ask_log(&plan).await?) else {
             return Ok(None);
         };
@@ -173,12 +152,8 @@ impl App {
     }
 
     /// The outcome of each transaction for which no order may be sent.
-    async fn known_outcomes(
-        &self,
-        message: &Message,
-        plan: &[Instruction],
-    ) -> Answer<Vec<Option<Known>>> {
-        let objection = message.objection();
+    async fn known_outcomes(&self, plan: &[Instruction]) -> Answer<Vec<Option<Known>>> {
+        let objection = plan[0].objection.clone();
         // A resend need not sign the cancellations again that have had their outcome.
         let cancels_many =
             plan.iter().filter(|it| it.action == Action::Cancel).count() > FIRST_WAVE;
@@ -248,23 +223,6 @@ impl App {
         }
     }
 
-    /// The outcomes that the chain's log has for any of `references`.
-    async fn logged(&self, mut references: Vec<Reference>) -> Answer<HashMap<Reference, Record>> {
-        if references.is_empty() {
-            return Ok(HashMap::new());
-        }
-        references.sort_unstable();
-        references.dedup();
-        let (mut found, account) = (HashMap::new(), self.teller().account());
-        let note =
-            |it: LogProof| _ = found.insert(it.entry.key.reference, Record::logged(&it.entry));
-        // It is boxed, so that it takes no memory while it waits for its turn.
-        let read =
-            async { Ok(Box::pin(self.light().log_entries(account, &references, note)).await?) };
-        self.queued_read(read).await?;
-        Ok(found)
-    }
-
     /// Sends the orders of each instruction whose outcome is not `known`, one after another.
     async fn outcomes(
         &self,
@@ -325,39 +283,73 @@ impl App {
     }
 
     async fn send(&self, instruction: &Instruction) -> Answer<Paid> {
-        let Instruction { text, claim, spellings, action, details, .. } = instruction.clone();
-        let name = Name::transaction(text, claim.map(|it| it.reference), spellings);
-        let deadline = instruction.deadline();
-        self.pay(&Payment { details, deadline, ..Payment::new(name, action) }).await
+        let Instruction { text, claim, spellings, action, details, delivery, .. } = instruction;
+        let name = Name::transaction(
+            text.clone(),
+            claim.as_ref().map(|it| it.reference),
+            spellings.clone(),
+        );
+        let letter = delivery.clone().map(|it| Letter { key: it.key, plaintext: it.plaintext });
+        let (details, deadline) = (details.clone(), instruction.deadline());
+        self.pay(&Payment { details, deadline, letter, ..Payment::new(name, action.clone()) }).await
     }
 
+    /// Only so many read `receipts` at once, and none waits for a hold's end beyond `until`.
     async fn status(
         &self,
         instruction: Instruction,
         (reference, first): Known,
         is_marked: bool,
+        (receipts, until): (&Semaphore, Instant),
     ) -> Answer<Status> {
-        let present = self.up_to_date(first).await?;
+        let (account, is_own) = (self.teller().account(), reference == instruction.reference);
+        if let Some(hold) = instruction.hold(account, first.id).filter(|_| is_own) {
+            return self.status_of_hold(hold, first, until).await;
+        }
+        let turn = receipts.acquire().await;
+        // Another hold gives a credit transfer no status, however it ends.
+        let present =
+            if instruction.is_interbank() { first } else { self.up_to_date(first).await? };
         let doubt = |cause: &str| {
             let advice = "Look it up, and send the other transactions again without that one";
             let message = format!("the order {} {cause}. {advice}", first.id);
             conflict(&present, reference).with(|body| body.error.message = message)
         };
         // No status would be final while the transaction's own reference is free.
-        if reference != instruction.reference {
+        if !is_own {
             return Err(doubt("has another spelling of a transaction's reference, and may be it"));
         }
-        let proved = proved(present);
-        let ending = match instruction.ending(self.teller().account(), proved) {
+        let unlike =
+            || doubt("has a transaction's reference, but is still held, or may be another payment");
+        let ending = match instruction.ending(account, proved(present)) {
             Some(ending) => ending,
             None => {
                 let receipt =
-                    self.read(async { Ok(Box::pin(self.light().receipt_of(&first)).await?) });
-                Ending::Other(proved, Some(receipt.await?.transfer.order.into()))
+                    self.read(async { Ok(Box::pin(self.light().receipt_of(&first)).await) });
+                let order = match receipt.await? {
+                    Err(error) if error.is_pruned() && instruction.is_interbank() => {
+                        return Err(unlike());
+                    }
+                    receipt => receipt?.transfer.order,
+                };
+                if let Some(hold) = instruction.hold_in(&order) {
+                    drop(turn);
+                    return self.status_of_hold(hold, first, until).await;
+                }
+                Ending::Other(proved(present), Some(order.into()))
             }
         };
-        instruction.status(ending, is_marked).ok_or_else(|| {
-            doubt("has a transaction's reference and amount, but is still held, or may be another payment")
-        })
+        instruction.status(ending, is_marked).ok_or_else(unlike)
+    }
+
+    /// `first` is the outcome of the order that asks for `hold`. A passed deadline proves nothing.
+    async fn status_of_hold(&self, hold: Pledge, first: Record, until: Instant) -> Answer<Status> {
+        if let Some(rejected) = Status::of_order(proved(first)) {
+            return Ok(rejected);
+        }
+        let _wait = self.waiting.begin(hold.receiver);
+        let end = timeout_at(until, self.post.end(&hold, first.height)).await.ok();
+        self.metrics.note_transfer(hold.reference, end.as_ref());
+        Ok(Status::Ended(end.ok_or_else(Refusal::undecided)?, Some(proved(first))))
     }
 }

@@ -1,0 +1,189 @@
+//! What a bank's systems or another bank can give a gateway, beyond a pacs.008's own reading. Whatever the
+//! sender's gateway seals passes the checks of the receiver's, and is written as it can be read again.
+
+use std::sync::LazyLock;
+
+use keyturn_chain::{
+    AccountId, Action, Amount, Annex, Details, Entry, Listing, Mailbox, Outcome, Pledge, Purpose,
+    Reference, Register, Role, Row,
+};
+use keyturn_crypto::{MemberSecret, ProtocolVersion, Salt};
+use keyturn_iso20022::{
+    Answer, Currency, Directory, Kind, Message, Plaintext, Recipient, Return, Scheme, Telling,
+    enquiries,
+};
+
+const RECEIVER: AccountId = AccountId([1; 32]);
+const SENDER: AccountId = AccountId([2; 32]);
+
+static BANK: LazyLock<(MemberSecret, Currency, Directory)> = LazyLock::new(|| {
+    let (secret, account) = (MemberSecret::from_seed(&[1; 32]), RECEIVER);
+    let listing =
+        Listing { agent: "BBBBFRPP".parse().expect("it is a BIC"), account, is_current: true };
+    let mailbox =
+        Mailbox { account, secret: secret.fingerprint(), key: Some(secret.message_key()) };
+    let register =
+        Register { is_on: true, rows: vec![Row::Listing(listing), Row::Mailbox(mailbox)] };
+    (
+        secret,
+        Currency::new("EUR", None).expect("it is one"),
+        Directory::default().with_register(&register),
+    )
+});
+
+pub fn check(input: &[u8]) {
+    drop(Plaintext::unpack(input));
+    let Some(kind) = Kind::of(input) else { return };
+    if let Ok(document) = String::from_utf8(input.to_vec()) {
+        let plaintext = Plaintext { salt: Salt([1; 32]), kind: kind.name().to_owned(), document };
+        let (commitment, purpose) = (plaintext.commitment().unwrap_or_default(), Purpose::Tell);
+        let message = keyturn_chain::Message { receiver: RECEIVER, commitment, purpose };
+        drop(receive(&plaintext, Reference([0; 16]), &Action::Message(message.into())));
+    }
+    for (plaintext, reference, action) in sealed(input, kind).unwrap_or_default() {
+        let listed =
+            receive(&plaintext, reference, &action).expect("an honest message has no problem");
+        let again = Plaintext { document: listed, ..plaintext.clone() };
+        assert_eq!(again.content(), plaintext.content(), "the inbox lists another message");
+    }
+}
+
+/// What a gateway would send for `input`.
+fn sealed(
+    input: &[u8],
+    kind: Kind,
+) -> keyturn_iso20022::Result<Vec<(Plaintext, Reference, Action)>> {
+    let (secret, currency, directory) = &*BANK;
+    let mut all = Vec::new();
+    match kind {
+        Kind::Report => drop(Answer::parse(input)?),
+        Kind::Enquiry => {
+            enquiries(input)?.iter().for_each(|it| drop(it.references(directory, &SENDER)))
+        }
+        Kind::Transfer => {
+            let (message, now) =
+                (Message::parse(input)?, "2027-01-05T00:00Z[UTC]".parse().expect("it is a time"));
+            let (first_version, answer_within) = (ProtocolVersion::V7, Default::default());
+            let scheme = Scheme {
+                account: SENDER,
+                secret,
+                currency,
+                directory,
+                now,
+                first_version,
+                answer_within,
+            };
+            let plan = scheme.plan(&message)?;
+            message
+                .objection_of(&SENDER, directory)
+                .or(plan[0].objection.clone())
+                .map_or(Ok(()), Err)?;
+            for it in plan {
+                let unpacked =
+                    it.delivery.map(|it| Plaintext::unpack(&it.plaintext).expect("it was packed"));
+                all.extend(unpacked.map(|plaintext| (plaintext, it.reference, it.action)));
+            }
+        }
+        Kind::Return => {
+            for it in Return::parse(input)? {
+                let reference = it
+                    .original
+                    .references(directory, &RECEIVER)
+                    .pop()
+                    .unwrap_or(Reference([3; 16]));
+                let (amount, details) = (Amount(9999), Details::NONE);
+                let payment =
+                    Pledge { sender: RECEIVER, reference, receiver: SENDER, amount, details };
+                let attempt = it.of(&payment, currency, directory)?.attempt(2, secret);
+                all.push((attempt.plaintext, attempt.reference, attempt.message));
+            }
+        }
+        Kind::Recall | Kind::Resolution => {
+            let it = Telling::parse(input, kind)?;
+            let (action, plaintext) = it.order(SENDER, it.receiver(directory)?, secret);
+            all.push((plaintext, it.reference(RECEIVER), action));
+        }
+    }
+    Ok(all)
+}
+
+fn receive(
+    plaintext: &Plaintext,
+    reference: Reference,
+    action: &Action,
+) -> keyturn_iso20022::Result<String> {
+    let Action::Message(message) = action else { unreachable!("only a message has a plaintext") };
+    let (role, outcome) = match message.purpose {
+        Purpose::Hold(_) => (Role::Creditor, Outcome::Held),
+        Purpose::Pay(_) => (Role::Receiver, Outcome::Settled),
+        Purpose::Tell => (Role::Told, Outcome::Delivered),
+    };
+    let (height, position, transfer, details, balance) = Default::default();
+    let (annex, amount) = (
+        Some(Annex::Message(message.commitment).into()),
+        message.purpose.amount().unwrap_or_default(),
+    );
+    let entry = Entry {
+        height,
+        position,
+        transfer,
+        reference,
+        details,
+        annex,
+        role,
+        counterparty: SENDER,
+        amount,
+        outcome,
+        balance,
+    };
+    let recipient = Recipient { account: RECEIVER, currency: &BANK.1, directory: &BANK.2 };
+    Ok(recipient.check(plaintext, &entry)?.write(1))
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let transfer = include_str!("../../iso20022/tests/iso20022/transfer.xml");
+    let supplement = r#"<SplmtryData><Envlp><x:a xmlns:x="u" x:b="&amp;" xml:lang="fr">1 <c xmlns="">2</c></x:a></Envlp></SplmtryData></CdtTrfTxInf>"#;
+    let document = |definition: &str, body: &str, inner: String| {
+        format!(
+            r#"<Document xmlns="urn:iso:std:iso:20022:tech:xsd:{definition}"><{body}>{inner}</{body}></Document>"#
+        )
+    };
+    let names = "<OrgnlGrpInf><OrgnlMsgId>I</OrgnlMsgId></OrgnlGrpInf><OrgnlTxId>T</OrgnlTxId>";
+    let (header, agent) = (
+        "<GrpHdr><MsgId>M</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr>",
+        "<FinInstnId><BICFI>BBBBFRPP</BICFI></FinInstnId>",
+    );
+    let assignment = format!("<Assgnmt><Id>K</Id><Assgne><Agt>{agent}</Agt></Assgne></Assgnmt>");
+    let (reason, sum) = (
+        "<StsRsnInf><Rsn><Cd>AC04</Cd></Rsn></StsRsnInf>",
+        r#"<RtrdIntrBkSttlmAmt Ccy="EUR">1.5</RtrdIntrBkSttlmAmt>"#,
+    );
+    let packed =
+        Plaintext { salt: Salt([1; 32]), kind: "pacs.008".into(), document: transfer.into() }
+            .pack();
+    let documents = [
+        transfer.replace("</CdtTrfTxInf>", supplement),
+        document(
+            "pacs.002.001.10",
+            "FIToFIPmtStsRpt",
+            format!("<TxInfAndSts>{names}<TxSts>RJCT</TxSts>{reason}</TxInfAndSts>"),
+        ),
+        document(
+            "pacs.004.001.09",
+            "PmtRtr",
+            format!("{header}<TxInf>{names}{sum}<InstdAgt>{agent}</InstdAgt></TxInf>"),
+        ),
+        document("pacs.028.001.03", "FIToFIPmtStsReq", format!("{header}<TxInf>{names}</TxInf>")),
+        document(
+            "camt.056.001.08",
+            "FIToFIPmtCxlReq",
+            format!("{assignment}<Undrlyg><TxInf>{names}</TxInf></Undrlyg>"),
+        ),
+        document(
+            "camt.029.001.09",
+            "RsltnOfInvstgtn",
+            format!("{assignment}<Sts><Conf>RJCR</Conf></Sts>"),
+        ),
+    ];
+    documents.map(Vec::from).into_iter().chain([packed.expect("it is short").to_vec()]).collect()
+}

@@ -1,0 +1,172 @@
+//! Turns the account's entries into the inbox's messages.
+
+use std::sync::Arc;
+
+use futures_util::{StreamExt, stream};
+use jiff::tz::TimeZone;
+use keyturn_api::OutcomeKind;
+use keyturn_chain::{Entry, Height, Outcome, Role};
+use keyturn_client::{Cursor, Error};
+use keyturn_iso20022::{Ids, Kind, Reported, Statement, Status, write_report};
+
+use super::feed::end_in;
+use super::{Block, MessageId, Post, Reader, USUAL_TRANSFER, commitment, proved};
+use crate::wire::InboxMessage;
+
+/// An answer takes no further message once it has this many, or this many bytes of XML.
+const ENOUGH_MESSAGES: usize = 1000;
+const ENOUGH_BYTES: usize = 8 << 20;
+const BLOCKS_AT_ONCE: usize = 8;
+/// What stands for a payment with no message.
+const STATEMENT: &str = "camt.053";
+
+/// The messages after some place.
+pub struct Listed {
+    pub messages: Vec<InboxMessage>,
+    /// If it has not listed all: the block of the next entry, that entry's position, and why it stopped.
+    pub rest: Option<(Cursor, u32, Stop)>,
+}
+
+pub enum Stop {
+    Full,
+    /// No node gives what this item needs.
+    Missing(MessageId, Error),
+}
+
+impl Post {
+    /// What `blocks` hold after the position `from` of the block at `start`. An item that cannot be fetched
+    /// stops it, unless `skipped` names that.
+    pub async fn list(
+        &self,
+        blocks: Vec<Arc<Block>>,
+        (start, from): (Height, u32),
+        skipped: &[MessageId],
+        reader: &Reader,
+    ) -> Listed {
+        let fetch = async |block: Arc<Block>| {
+            self.remember(&block);
+            let has_letters = block.entries.iter().any(|it| commitment(it).is_some());
+            let letters = match has_letters {
+                true => Some(self.letters(block.before.next).await),
+                false => None,
+            };
+            (block, letters)
+        };
+        let mut blocks =
+            stream::iter(Vec::from_iter(blocks.into_iter().map(fetch))).buffered(BLOCKS_AT_ONCE);
+        let (mut messages, mut bytes) = (Vec::new(), 0);
+        while let Some((block, letters)) = blocks.next().await {
+            let is_listed =
+                |it: &&Entry| it.role != Role::Debtor && (it.height, it.position) >= (start, from);
+            for entry in block.entries.iter().filter(is_listed) {
+                let stop = |why| Some((block.before, entry.position, why));
+                if messages.len() >= ENOUGH_MESSAGES || bytes >= ENOUGH_BYTES {
+                    return Listed { messages, rest: stop(Stop::Full) };
+                }
+                let id = self.id_of(entry);
+                let bare = InboxMessage::of(id, entry, block.time_ms);
+                let message = match letters.clone().filter(|_| commitment(entry).is_some()) {
+                    Some(letters) => letters.map(|letters| {
+                        Some(match self.read(&letters, entry, reader) {
+                            Ok((it, _)) => InboxMessage {
+                                kind: it.kind().name().to_owned(),
+                                sent_as: Some(it.sent_as().to_owned()),
+                                xml: Some(it.write(id.0)),
+                                ..bare.clone()
+                            },
+                            Err(problem) => InboxMessage { problem: Some(problem), ..bare.clone() },
+                        })
+                    }),
+                    None => self.without_letter(entry, block.time_ms, bare.clone(), reader).await,
+                };
+                match message {
+                    Ok(None) => {}
+                    Ok(Some(message)) => {
+                        bytes += message.xml.as_ref().map_or(0, String::len);
+                        messages.push(message);
+                    }
+                    Err(error) if skipped.contains(&id) => {
+                        let problem = Some(format!("it was skipped, since {error}"));
+                        messages.push(InboxMessage { problem, ..bare });
+                    }
+                    Err(error) => return Listed { messages, rest: stop(Stop::Missing(id, error)) },
+                }
+                tokio::task::consume_budget().await;
+            }
+        }
+        Listed { messages, rest: None }
+    }
+
+    /// The end of a credit transfer, or a payment with no message. Other holds are not listed.
+    async fn without_letter(
+        &self,
+        entry: &Entry,
+        time_ms: u64,
+        bare: InboxMessage,
+        reader: &Reader,
+    ) -> Result<Option<InboxMessage>, Error> {
+        let (id, since) = (self.id_of(entry), reader.known.roll.summary.map(|it| it.since));
+        if let Some(since) = since
+            && let Some(hold) = self.transfer_ended_by(entry, since).await?
+        {
+            let (gist, original) =
+                (self.gist(&hold, reader).await?.ok(), self.id_of(&hold).to_string());
+            let reported = Reported {
+                message: (&original, gist.as_ref().map_or(USUAL_TRANSFER, |it| &it.definition)),
+                ids: gist
+                    .as_ref()
+                    .map_or_else(|| Ids::of_reference(hold.reference), |it| it.ids.clone()),
+                reference: Some(hold.reference),
+                status: &Status::Ended(end_in(entry), Some(proved(&hold))),
+            };
+            let (kind, xml) = (Kind::Report.name(), write_report(&[reported], id.0, time_ms));
+            let (kind, xml, ends) = (kind.to_owned(), Some(xml), Some(original));
+            return Ok(Some(InboxMessage { kind, xml, ends, ..bare }));
+        }
+        let statement = Statement {
+            account: self.account,
+            currency: &reader.currency,
+            directory: &reader.known.roll.directory,
+            heights: entry.height..=entry.height,
+            period_ms: time_ms..=time_ms,
+            zone: &TimeZone::UTC,
+            is_final: false,
+            page: None,
+            opening_balance: entry.balance_before(),
+            entries: std::slice::from_ref(entry),
+            times_ms: &[(entry.height, time_ms)].into(),
+        };
+        Ok((entry.role == Role::Receiver).then(|| {
+            let written = statement.write(id.0, time_ms);
+            let problem = written.as_ref().err().map(ToString::to_string);
+            InboxMessage { kind: STATEMENT.to_owned(), xml: written.ok(), problem, ..bare }
+        }))
+    }
+
+    /// The name of the pruned blocks from `height` on.
+    pub fn gap_at(&self, height: Height) -> MessageId {
+        self.id_at(height, MessageId::GAP)
+    }
+}
+
+impl InboxMessage {
+    /// What the statement alone proves. The kind is the one that such an order should have.
+    fn of(id: MessageId, entry: &Entry, time_ms: u64) -> Self {
+        let kind = match (entry.role, entry.outcome, commitment(entry)) {
+            (_, Outcome::Held, _) => Kind::Transfer,
+            (Role::Told, ..) => Kind::Recall,
+            (.., Some(_)) => Kind::Return,
+            _ => Kind::Report,
+        };
+        Self {
+            id: id.to_string(),
+            from: Some(entry.counterparty),
+            kind: kind.name().to_owned(),
+            reference: Some(entry.reference),
+            amount: Some(entry.amount),
+            outcome: Some(OutcomeKind::split(entry.outcome).0),
+            time: Some(time_ms),
+            ..Self::default()
+        }
+    }
+}

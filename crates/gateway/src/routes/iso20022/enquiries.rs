@@ -1,0 +1,152 @@
+//! The status request, pacs.028. It orders nothing, so a transaction that no node shows is only pending.
+
+use std::collections::HashMap;
+
+use futures_util::future::try_join_all;
+use itertools::Itertools;
+use keyturn_chain::{AccountId, Amount, Details, Hold, Outcome, Pledge, Reference};
+use keyturn_client::Record;
+use keyturn_iso20022::{HoldEnd, Original, Reported, Status};
+
+use super::{USUAL_TRANSFER, proved};
+use crate::post::{self, Reader};
+use crate::refusal::{Answer, Refusal};
+use crate::routes::pay::conflict;
+use crate::{App, in_time};
+
+const UNKNOWN: Status = Status::Pending("no node shows an outcome of it, and it may still get one");
+const OPEN: Status = Status::Pending("it is held, and no node shows that it has ended");
+const UNNAMED: &str = "it needs OrgnlUETR, OrgnlTxId, or the inbox's id in OrgnlMsgId";
+
+impl App {
+    pub(super) async fn enquire(&self, asked: &[Original], reader: &Reader) -> Answer<String> {
+        let (account, directory) = (self.teller().account(), &reader.known.roll.directory);
+        let own = asked.iter().flat_map(|it| it.references(directory, &account));
+        let logged = self.logged(own.collect()).await?;
+        let statuses = asked.iter().map(|it| self.status_of(it, &logged, reader));
+        let statuses = in_time(try_join_all(statuses)).await?;
+        Ok(super::report(asked.iter().zip(&statuses).map(|(it, status)| Reported {
+            message: (
+                it.message.as_deref().unwrap_or("NOTPROVIDED"),
+                it.definition.as_deref().unwrap_or(USUAL_TRANSFER),
+            ),
+            ids: it.ids.clone(),
+            reference: None,
+            status,
+        })))
+    }
+
+    async fn status_of(
+        &self,
+        asked: &Original,
+        logged: &HashMap<Reference, Record>,
+        reader: &Reader,
+    ) -> Answer<Status> {
+        let (account, directory) = (self.teller().account(), &reader.known.roll.directory);
+        if let Some(id) = asked.message.as_deref().and_then(|it| self.post.read_id(it)) {
+            let entry = self.named(id, asked, reader).await?.entry;
+            if entry.outcome == Outcome::Settled || entry.outcome == Outcome::Delivered {
+                return Ok(Status::of_order(post::proved(&entry)).expect("it is not held"));
+            }
+            let end = self.post.end_so_far(&post::pledge(account, &entry)).await?;
+            let hold = Some(post::proved(&entry)).filter(|it| it.outcome == Outcome::Held);
+            return Ok(end.map_or(OPEN, |end| Status::Ended(end, hold)));
+        }
+        let (payers, amount) = (asked.payers(directory), asked.amount(&reader.currency));
+        if !payers.is_empty() && !payers.contains(&account) {
+            if amount.is_none() {
+                return Err(Refusal::malformed("another bank's payment needs its IntrBkSttlmAmt"));
+            }
+            let found = self.incoming_end(asked, &payers, amount, reader).await?;
+            return Ok(found.map_or(UNKNOWN, |(_, end)| Status::Ended(end, None)));
+        }
+        let references = asked.references(directory, &account);
+        if references.is_empty() {
+            return Err(Refusal::malformed(UNNAMED));
+        }
+        match references.iter().filter_map(|it| logged.get_key_value(it)).at_most_one() {
+            Ok(None) => Ok(UNKNOWN),
+            Ok(Some((&reference, &first))) => {
+                self.own_status(reference, first, amount, reader).await
+            }
+            Err(_) => Err(Refusal::malformed("several agents have used its TxId, so give DbtrAgt")),
+        }
+    }
+
+    /// That of the order `first`, unless that has another `amount`.
+    async fn own_status(
+        &self,
+        reference: Reference,
+        first: Record,
+        amount: Option<Amount>,
+        reader: &Reader,
+    ) -> Answer<Status> {
+        let status = Status::of_order(proved(first));
+        if let Some(status) =
+            status.clone().filter(|_| amount.is_none() || first.outcome.is_rejected())
+        {
+            return Ok(status);
+        }
+        let receipt =
+            self.queued_read(async { Ok(Box::pin(self.light().receipt_of(&first)).await) });
+        let pledges = match (receipt.await?, amount) {
+            (Ok(receipt), _)
+                if amount.is_some_and(|it| it != receipt.transfer.order.effect().2) =>
+            {
+                return Err(conflict(&first, reference));
+            }
+            (Ok(receipt), _) => {
+                let hold = Hold::of(&receipt.transfer.order, first.height, 0);
+                Vec::from_iter(hold.map(|it| it.pledge))
+            }
+            // The log proves a credit transfer's end to whoever guesses its receiver.
+            (Err(error), Some(amount)) if error.is_pruned() => {
+                let (sender, details) = (self.teller().account(), Details::NONE);
+                let pledge = |receiver| Pledge {
+                    sender,
+                    reference,
+                    receiver,
+                    amount,
+                    details: details.clone(),
+                };
+                reader.known.roll.directory.accounts().map(pledge).collect()
+            }
+            (Err(error), _) => return Err(error.into()),
+        };
+        match status {
+            Some(status) => Ok(status),
+            None => {
+                let end = self.first_end(pledges).await?;
+                Ok(end.map_or(OPEN, |(_, end)| Status::Ended(end, Some(proved(first)))))
+            }
+        }
+    }
+
+    /// The ended credit transfer of `amount` that one of `payers` has made to this account, if `original`
+    /// names one. The log keeps that for ever.
+    pub(super) async fn incoming_end(
+        &self,
+        original: &Original,
+        payers: &[AccountId],
+        amount: Option<Amount>,
+        reader: &Reader,
+    ) -> Answer<Option<(Pledge, HoldEnd)>> {
+        let (receiver, mut pledges) = (self.teller().account(), Vec::new());
+        for (&sender, amount) in payers.iter().unique().cartesian_product(amount) {
+            let references = original.references(&reader.known.roll.directory, &sender);
+            let pledge =
+                |reference| Pledge { sender, reference, receiver, amount, details: Details::NONE };
+            pledges.extend(references.into_iter().map(pledge));
+        }
+        self.first_end(pledges).await
+    }
+
+    /// It fails if several have ended, since the caller may mean either.
+    async fn first_end(&self, pledges: Vec<Pledge>) -> Answer<Option<(Pledge, HoldEnd)>> {
+        let ends = try_join_all(pledges.iter().map(|it| self.post.end_so_far(it))).await?;
+        let ended = pledges.into_iter().zip(ends).filter_map(|(pledge, end)| Some((pledge, end?)));
+        ended
+            .at_most_one()
+            .map_err(|_| Refusal::malformed("it fits several payments, so give the inbox's id"))
+    }
+}

@@ -1,0 +1,74 @@
+//! The kinds of message that a gateway reads.
+
+use std::fmt;
+
+use quick_xml::Reader;
+use quick_xml::events::Event;
+
+use crate::scan::decoded;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Transfer,
+    Report,
+    Return,
+    Enquiry,
+    Recall,
+    Resolution,
+}
+
+impl Kind {
+    const ALL: [Self; 6] =
+        [Self::Transfer, Self::Report, Self::Return, Self::Enquiry, Self::Recall, Self::Resolution];
+
+    /// Such as `pacs.008`.
+    pub fn name(self) -> &'static str {
+        self.names().0
+    }
+
+    /// Its name, and that of the element below `Document`.
+    fn names(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Transfer => ("pacs.008", "FIToFICstmrCdtTrf"),
+            Self::Report => ("pacs.002", "FIToFIPmtStsRpt"),
+            Self::Return => ("pacs.004", "PmtRtr"),
+            Self::Enquiry => ("pacs.028", "FIToFIPmtStsReq"),
+            Self::Recall => ("camt.056", "FIToFIPmtCxlReq"),
+            Self::Resolution => ("camt.029", "RsltnOfInvstgtn"),
+        }
+    }
+
+    pub(crate) fn named(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|it| it.name() == name)
+    }
+
+    /// The first version of pacs.008 names its body after itself.
+    pub(crate) fn of_body(name: &str) -> Option<Self> {
+        let first = (name == "pacs.008.001.01").then_some(Self::Transfer);
+        Self::ALL.into_iter().find(|it| it.names().1 == name).or(first)
+    }
+
+    /// That of the first message in a document. It checks nothing else.
+    pub fn of(bytes: &[u8]) -> Option<Self> {
+        let text = decoded(bytes).ok()?;
+        let mut reader = Reader::from_str(&text);
+        for _ in 0..text.len() {
+            match reader.read_event().ok()? {
+                Event::Start(tag)
+                    if let Some(it) = Self::of_body(tag.local_name().into_inner()) =>
+                {
+                    return Some(it);
+                }
+                Event::Eof => break,
+                _ => {}
+            }
+        }
+        None
+    }
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
+    }
+}

@@ -1,0 +1,248 @@
+//! What one bank seals, and what the other makes of it.
+
+use keyturn_chain::{
+    Action, Amount, Annex, Details, Entry, Height, Listing, Mailbox, Outcome, Pledge, Reference,
+    Register, Role, Row, TransferId, Verdict, encode,
+};
+use keyturn_crypto::Salt;
+use keyturn_iso20022::{
+    Answer, Kind, MAX_DOCUMENT_BYTES, Plaintext, Received, Recipient, Result, Return, Telling,
+};
+
+use crate::schemas::{assert_valid, public};
+use crate::{Bank, TRANSFER, account, edited, transaction};
+
+const HEADER: &str = "<MsgId>M</MsgId><CreDtTm>2027-01-04T09:00:00Z</CreDtTm>";
+
+impl Bank {
+    /// The account 1 has a message key. With an `agent`, the register is on and gives it that.
+    fn sealing(mut self, agent: Option<&str>) -> Self {
+        let (account, secret) = (account(1), self.secret.fingerprint());
+        let listing =
+            agent.map(|it| Listing { agent: it.parse().unwrap(), account, is_current: true });
+        let mailbox =
+            Row::Mailbox(Mailbox { account, secret, key: Some(self.secret.message_key()) });
+        let rows = listing.map(Row::Listing).into_iter().chain([mailbox]).collect();
+        self.directory = self.directory.with_register(&Register { is_on: agent.is_some(), rows });
+        self
+    }
+
+    fn check(
+        &self,
+        plaintext: &Plaintext,
+        reference: Reference,
+        action: &Action,
+    ) -> Result<Received> {
+        let Action::Message(message) = action else { panic!("{action:?} has no message") };
+        let (role, outcome) = match message.purpose {
+            keyturn_chain::Purpose::Hold(_) => (Role::Creditor, Outcome::Held),
+            keyturn_chain::Purpose::Pay(_) => (Role::Receiver, Outcome::Settled),
+            keyturn_chain::Purpose::Tell => (Role::Told, Outcome::Delivered),
+        };
+        let entry = Entry {
+            height: Height(1),
+            position: 0,
+            transfer: TransferId::default(),
+            reference,
+            details: Details::NONE,
+            annex: Some(Annex::Message(message.commitment).into()),
+            role,
+            counterparty: account(0),
+            amount: message.purpose.amount().unwrap_or_default(),
+            outcome,
+            balance: Amount(0),
+        };
+        let Self { currency, directory, .. } = self;
+        Recipient { account: message.receiver, currency, directory }.check(plaintext, &entry)
+    }
+
+    /// Each transaction as the other bank's inbox lists it.
+    fn delivered(&self, text: &str) -> Vec<String> {
+        let deliver = |it: keyturn_iso20022::Instruction| {
+            let sealed = it.delivery.unwrap().plaintext;
+            assert_eq!(sealed.len() % 128, 0);
+            self.check(&Plaintext::unpack(&sealed).unwrap(), it.reference, &it.action)
+                .unwrap()
+                .write(7)
+        };
+        self.plan(text).unwrap().into_iter().map(deliver).collect()
+    }
+}
+
+fn document(definition: &str, body: &str, inner: &str) -> String {
+    format!(
+        r#"<Document xmlns="urn:iso:std:iso:20022:tech:xsd:{definition}"><{body}>{inner}</{body}></Document>"#
+    )
+}
+
+/// Two transactions with totals, prefixes, and supplements in other namespaces.
+fn rich() -> String {
+    let supplement = r#"<SplmtryData><Envlp><x:Note xmlns:x="urn:x" x:by="a&amp;b" xml:lang="fr">1 &lt; <plain xmlns="">2</plain></x:Note></Envlp></SplmtryData>"#;
+    let second = transaction()
+        .replace("0001<", "0002<")
+        .replace("12.50", "1")
+        .replace("</Cdtr>", &format!("</Cdtr>{supplement}"));
+    let totals = r#"<NbOfTxs>2</NbOfTxs><CtrlSum>13.5</CtrlSum><TtlIntrBkSttlmAmt Ccy="EUR">13.50</TtlIntrBkSttlmAmt>"#;
+    edited("</FIToFI", &format!("{second}{supplement}</FIToFI"))
+        .replace("<NbOfTxs>1</NbOfTxs>", totals)
+}
+
+#[test]
+fn each_transaction_is_delivered_alone_with_all_that_it_says() {
+    let [one, two] = &Bank::usual().sealing(Some("BBBBFRPP")).delivered(&rich())[..] else {
+        panic!()
+    };
+    let header = r#"<MsgId>00000000000000000000000000000007</MsgId><CreDtTm>2027-01-04T09:00:00Z</CreDtTm><NbOfTxs>1</NbOfTxs><TtlIntrBkSttlmAmt Ccy="EUR">1</TtlIntrBkSttlmAmt>"#;
+    let note = r#"<Note xmlns:n0="urn:x" n0:by="a&amp;b" xml:lang="fr" xmlns="urn:x">1 &lt; <plain xmlns="">2</plain></Note>"#;
+    assert!(two.contains(header) && !two.contains("12.50"), "{two}");
+    assert_eq!([one, two].map(|it| it.matches(note).count()), [1, 2], "{two}");
+}
+
+#[test]
+fn only_an_instant_payments_deadline_counts_from_its_acceptance() {
+    let (bank, now) = (Bank::usual().sealing(None), 1_799_096_400_000);
+    let instant = |time| {
+        edited("</GrpHdr>", "<PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf></GrpHdr>")
+            .replace("2025-01-04T09:00:00.250Z", time)
+    };
+    let texts =
+        [TRANSFER.to_owned(), instant("2027-01-04T20:59:58Z"), instant("2030-01-01T00:00:00Z")];
+    assert_eq!(texts.map(|it| bank.only(&it).deadline().unwrap() - now), [7000, 5000, 7000]);
+}
+
+#[test]
+fn a_plaintext_unpacks_only_within_its_bound() {
+    let plaintext = |length| Plaintext {
+        salt: Salt([1; 32]),
+        kind: "pacs.008".into(),
+        document: "a".repeat(length),
+    };
+    let longest = plaintext(MAX_DOCUMENT_BYTES);
+    assert_eq!(Plaintext::unpack(&longest.pack().unwrap()), Ok(longest));
+    plaintext(MAX_DOCUMENT_BYTES + 1).pack().unwrap_err();
+    let bomb = miniz_oxide::deflate::compress_to_vec(&vec![b'a'; MAX_DOCUMENT_BYTES + 1], 6);
+    let sealed = |packing: u8, bytes: &[u8]| encode(&([1u8; 32], "pacs.008", packing, bytes));
+    for wrong in [sealed(1, &bomb), sealed(2, b"a"), sealed(0, &[0xff]), vec![0xff; 64]] {
+        Plaintext::unpack(&wrong).unwrap_err();
+    }
+    assert_eq!(Plaintext::unpack(&sealed(0, b"a")), Ok(plaintext(1)));
+}
+
+#[test]
+fn an_answer_says_one_thing_of_one_message() {
+    let group = |status| {
+        format!("<OrgnlGrpInfAndSts><OrgnlMsgId>ID</OrgnlMsgId>{status}</OrgnlGrpInfAndSts>")
+    };
+    let own = |status| format!("<TxInfAndSts><TxSts>{status}</TxSts></TxInfAndSts>");
+    let read = |inner: &str| {
+        Answer::parse(document("pacs.002.001.10", "FIToFIPmtStsRpt", inner).as_bytes())
+    };
+    let declined = group("<GrpSts>RJCT</GrpSts><StsRsnInf><Rsn><Cd>AC04</Cd></Rsn></StsRsnInf>");
+    assert_eq!(read(&declined).unwrap()[0].verdict, Verdict::Decline("AC04".parse().unwrap()));
+    assert_eq!(read(&(group("") + &own("ACCP"))).unwrap()[0].verdict, Verdict::Accept);
+    for (wrong, cause) in [
+        (declined + &own("ACCP"), "agrees"),
+        (own("ACCP"), "OrgnlMsgId"),
+        (group("") + &own("ACCP") + &own("ACCP"), "twice"),
+        (group("") + &own("ACCP</TxSts><TxSts>RJCT"), "twice"),
+        (group("") + &own("ACSP"), "ACCP or RJCT"),
+        (String::new(), "1 to 10000"),
+    ] {
+        assert!(read(&wrong).unwrap_err().to_string().contains(cause), "{wrong}");
+    }
+}
+
+fn repayment(header: &str, more: &str) -> String {
+    let own = format!(
+        r#"<RtrId>R</RtrId><OrgnlTxId>T</OrgnlTxId><RtrdIntrBkSttlmAmt Ccy="EUR">1.50</RtrdIntrBkSttlmAmt>{more}"#
+    );
+    let settlement = "<NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf>";
+    document(
+        "pacs.004.001.09",
+        "PmtRtr",
+        &format!("<GrpHdr>{header}{settlement}</GrpHdr><TxInf>{own}</TxInf>"),
+    )
+}
+
+fn returned(bank: &Bank, text: &str, number: u32) -> keyturn_iso20022::Attempt {
+    let (sender, receiver, reference) = (account(1), account(0), Reference([3; 16]));
+    let payment =
+        Pledge { sender, reference, receiver, amount: Amount(200), details: Details::NONE };
+    let read = Return::parse(text.as_bytes()).unwrap().remove(0);
+    read.of(&payment, &bank.currency, &bank.directory).unwrap().attempt(number, &bank.secret)
+}
+
+fn recall(case: &str) -> Telling {
+    let agent = "<Agt><FinInstnId><BICFI>BBBBFRPP</BICFI></FinInstnId></Agt>";
+    let assignment = format!(
+        "<Id>{case}</Id><Assgnr>{agent}</Assgnr><Assgne>{agent}</Assgne><CreDtTm>2027-01-04T09:00:00Z</CreDtTm>"
+    );
+    let inner = format!(
+        "<Assgnmt>{assignment}</Assgnmt><Undrlyg><TxInf><CxlId>C</CxlId></TxInf></Undrlyg>"
+    );
+    Telling::parse(document("camt.056.001.08", "FIToFIPmtCxlReq", &inner).as_bytes(), Kind::Recall)
+        .unwrap()
+}
+
+/// Orders keep their commitments for ever, so the specification gives these two contents.
+#[test]
+fn a_return_and_a_recall_commit_to_all_but_what_a_resend_may_change() {
+    let bank = Bank::usual();
+    let first = returned(&bank, &repayment(HEADER, ""), 3);
+    let content = r#"<TxInf><RtrId>R</RtrId><OrgnlTxId>T</OrgnlTxId><OrgnlClrSysRef>03030303030303030303030303030303</OrgnlClrSysRef><RtrdIntrBkSttlmAmt Ccy="EUR">1.5</RtrdIntrBkSttlmAmt></TxInf>"#;
+    assert_eq!(first.plaintext.content().unwrap(), content);
+    let resent =
+        repayment(&HEADER.replace(">M<", ">N<"), "<IntrBkSttlmDt>2027-01-05</IntrBkSttlmDt>");
+    assert_eq!(returned(&bank, &resent, 3).message, first.message);
+    assert_ne!(
+        returned(&bank, &repayment(HEADER, "<ChrgBr>SLEV</ChrgBr>"), 3).message,
+        first.message
+    );
+    bank.check(&first.plaintext, first.reference, &first.message).unwrap();
+    bank.check(&first.plaintext, Reference([3; 16]), &first.message).unwrap_err();
+
+    let [(action, plaintext), (again, _)] =
+        ["K", "L"].map(|it| recall(it).order(account(0), account(1), &bank.secret));
+    let agent = "<Agt><FinInstnId><BICFI>BBBBFRPPXXX</BICFI></FinInstnId></Agt>";
+    let content = format!(
+        "<Assgnmt><Assgnr>{agent}</Assgnr><Assgne>{agent}</Assgne></Assgnmt><Undrlyg><TxInf><CxlId>C</CxlId></TxInf></Undrlyg>"
+    );
+    assert_eq!((plaintext.content().unwrap(), &again), (content, &action));
+    bank.check(&plaintext, recall("K").reference(account(1)), &action).unwrap();
+    bank.check(&plaintext, recall("K").reference(account(2)), &action).unwrap_err();
+}
+
+#[test]
+#[ignore = "needs xmllint, and the public samples beside KEYTURN_VECTORS"]
+fn every_delivered_document_is_valid() {
+    let bank = Bank::usual().sealing(None);
+    for text in
+        [&rich(), include_str!("full.xml")].into_iter().filter(|it| it.contains("pacs.008.001.08"))
+    {
+        bank.delivered(text).iter().for_each(|it| assert_valid("pacs.008.001.08", it));
+    }
+    for (name, currency, agent) in [
+        ("cbpr-2026", "RON", "BTRLRO22"),
+        ("cbpr-min", "EUR", "OPQRUSUV"),
+        ("fedwire-basic", "USD", "USABA:021040078"),
+        ("fedwire-scenario5", "USD", "USABA:231981435"),
+        ("fedwire-variation4", "USD", "USABA:021040078"),
+        ("rtp", "USD", "USABA:000000010"),
+    ] {
+        let text = std::fs::read_to_string(public(&format!("samples/pacs.008.001.08-{name}.xml")));
+        assert_valid(
+            "pacs.008.001.08",
+            &Bank::new(currency, &[]).sealing(Some(agent)).delivered(&text.unwrap())[0],
+        );
+    }
+    let it = returned(&bank, &repayment(HEADER, ""), 1);
+    assert_valid(
+        "pacs.004.001.09",
+        &bank.check(&it.plaintext, it.reference, &it.message).unwrap().write(1),
+    );
+    let declined = std::fs::read(public("samples/pacs.002.001.10-rtp-rejected.xml")).unwrap();
+    assert_eq!(
+        Answer::parse(&declined).unwrap()[0].verdict,
+        Verdict::Decline("AC03".parse().unwrap())
+    );
+}

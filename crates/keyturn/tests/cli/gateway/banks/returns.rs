@@ -1,0 +1,145 @@
+//! Returns, recalls and disclosures.
+
+use std::fs;
+
+use reqwest::Method;
+
+use super::*;
+use crate::gateway::{refused, send};
+
+/// `names` are the elements that name the original, and `rest` follows the amount.
+fn repayment(id: &str, names: &str, sum: &str, rest: &str) -> String {
+    let header = format!(
+        "<MsgId>R</MsgId>{CREATED}<NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf>"
+    );
+    let own = format!(
+        r#"<RtrId>{id}</RtrId>{names}<RtrdIntrBkSttlmAmt Ccy="EUR">{sum}</RtrdIntrBkSttlmAmt>{rest}"#
+    );
+    document("pacs.004.001.09", "PmtRtr", &format!("<GrpHdr>{header}</GrpHdr><TxInf>{own}</TxInf>"))
+}
+
+fn assignment(id: &str, [from, to]: [&str; 2]) -> String {
+    let [from, to] = [from, to].map(|it| agent("Agt", it));
+    format!("<Assgnmt><Id>{id}</Id><Assgnr>{from}</Assgnr><Assgne>{to}</Assgne>{CREATED}</Assgnmt>")
+}
+
+fn recall(case: &str, to: &str, number: u32) -> String {
+    let own = format!("<Undrlyg><TxInf><CxlId>C-1</CxlId>{}</TxInf></Undrlyg>", uetr(number));
+    document("camt.056.001.08", "FIToFIPmtCxlReq", &(assignment(case, ["BANKDE00", to]) + &own))
+}
+
+#[test]
+fn only_a_settled_payment_is_returned_and_only_once_also_after_a_rejected_return() {
+    let town = Town::new();
+    let ([alder, birch], sandbox) = (town.both(), &town.sandbox);
+    let paid = about(&alder.transfer(&transfer(1), &birch, ACCEPT).0["id"]);
+    let declined = about(&alder.transfer(&transfer(2), &birch, DECLINE).0["id"]);
+    refused(409, "unpaid", birch.post(&repayment("R-1", &declined, "1", "")));
+    refused(400, "malformed", birch.post(&repayment("R-1", &paid, "12.51", "")));
+    refused(400, "malformed", birch.post(&repayment("R-1", &(paid.clone() + &uetr(2)), "1", "")));
+    refused(
+        400,
+        "malformed",
+        birch.post(&repayment("R-1", &paid, "1", &agent("InstdAgt", "BANKDE01"))),
+    );
+
+    let all = OPENING + 1250;
+    sandbox.ok(&format!("transfer --from net/bank1 --to test:9 --amount {all} --reference out"));
+    assert_eq!(birch.send(&repayment("R-1", &paid, "12", "")), "RJCT AM04");
+    sandbox.ok(&format!("transfer --from test:9 --to net/bank1 --amount {all} --reference back"));
+    assert_eq!(birch.send(&repayment("R-1", &paid, "12", "")), "RJCT AM04");
+
+    // Of two returns that race through two copies, one is made.
+    let copy = town.gateway(1, "");
+    let rivals =
+        [(&birch, repayment("R-2", &paid, "12", "")), (&copy, repayment("R-3", &paid, "12", ""))];
+    for _ in 0..2 {
+        let mut statuses = std::thread::scope(|scope| {
+            rivals
+                .each_ref()
+                .map(|(bank, xml)| scope.spawn(|| bank.post(xml).0))
+                .map(|it| it.join().unwrap())
+        });
+        statuses.sort();
+        assert_eq!((statuses, town.paid()), ([200, 409], 50));
+    }
+    let [returned] = alder.receive();
+    assert_eq!(
+        (&returned["kind"], &returned["outcome"]),
+        (&"pacs.004".into(), &"settled".into()),
+        "{returned}"
+    );
+    assert_eq!(texts(&returned["xml"], &["OrgnlClrSysRef"]), "3f2b8c1e7a454d099b6e000000000001");
+}
+
+#[test]
+fn a_bank_names_anothers_payment_with_no_id_of_the_inbox() {
+    let town = Town::new();
+    let [alder, birch] = town.both();
+    let by_id = transfer(1).replace("<UETR>3f2b8c1e-7a45-4d09-9b6e-000000000001</UETR>", "");
+    assert_eq!(alder.transfer(&by_id, &birch, ACCEPT).1, "ACSC");
+    let (own, payer) = ("<OrgnlTxId>TX-1</OrgnlTxId>", agent("DbtrAgt", "BANKDE00"));
+    let details = format!(
+        r#"<OrgnlTxRef><IntrBkSttlmAmt Ccy="EUR">12.50</IntrBkSttlmAmt>{payer}</OrgnlTxRef>"#
+    );
+    assert_eq!(
+        [alder.send(&enquiry(own)), birch.send(&enquiry(&(own.to_owned() + &details)))],
+        ["ACSC"; 2]
+    );
+    refused(
+        400,
+        "malformed",
+        birch.post(&repayment("R-1", own, "5", &agent("InstdAgt", "BANKDE00"))),
+    );
+    assert_eq!(birch.send(&repayment("R-1", own, "5", &details)), "ACSC");
+    assert_eq!((alder.receive::<1>()[0].get("problem"), town.paid()), (None, 750));
+}
+
+#[test]
+fn a_recall_and_its_answer_are_delivered_once() {
+    let town = Town::new();
+    let [alder, birch] = town.both();
+    assert_eq!(["K-1", "K-2"].map(|case| alder.send(&recall(case, "BANKDE01", 1))), ["ACTC"; 2]);
+    refused(409, "conflict", alder.post(&recall("K-1", "BANKDE01", 2)));
+    refused(400, "malformed", alder.post(&recall("K-1", "NONEDEFF", 1)));
+    town.sandbox.ok("member add test:5 --agent MUTEDEFF --from test:0");
+    refused(400, "no_message_key", alder.post(&recall("K-1", "MUTEDEFF", 1)));
+    let [recalled] = birch.receive();
+    assert_eq!((&recalled["kind"], &recalled["sent_as"]), (&"camt.056".into(), &"K-1".into()));
+
+    let refusal = assignment("N-1", ["BANKDE01", "BANKDE00"]) + "<Sts><Conf>RJCR</Conf></Sts>";
+    assert_eq!(birch.send(&document("camt.029.001.09", "RsltnOfInvstgtn", &refusal)), "ACTC");
+    assert_eq!(texts(&alder.receive::<1>()[0]["xml"], &["Conf"]), "RJCR");
+    town.sandbox.ok("member remove BANKDE01 --from test:0");
+    assert_eq!(alder.send(&recall("K-3", "BANKDE01", 1)), "ACTC");
+    assert_eq!(birch.page("").len(), 2);
+}
+
+#[test]
+fn either_bank_proves_a_message_and_neither_can_change_it() {
+    let town = Town::new();
+    let ([alder, birch], sandbox) = (town.both(), &town.sandbox);
+    let [first, second] = [(1, DECLINE), (2, ACCEPT)].map(|(number, verdict)| {
+        let id = alder.transfer(&transfer(number), &birch, verdict).0["id"].take();
+        birch.gateway.read(&format!("/v1/iso20022/messages/{}", id.as_str().unwrap()))
+    });
+    let disclose =
+        |xml| send(alder.gateway.request(Method::POST, "/v1/iso20022/disclose").body(xml));
+    refused(409, "conflict", disclose(transfer(1).replace("Ann", "Bob")));
+    let write = |file: &Value| fs::write(sandbox.path("file"), file.to_string()).unwrap();
+    for file in [&first, &ok(disclose(transfer(1)))] {
+        write(file);
+        let proved = sandbox.ok("message verify file");
+        assert_eq!(
+            [&proved["outcome"], &proved["code"], &proved["amount"]],
+            ["declined", "AC04", "1250"]
+        );
+    }
+    let renamed = first["content"].as_str().unwrap().replace("Ann", "Bob").into();
+    for (field, forged) in
+        [("content", &renamed), ("end", &second["end"]), ("receipt", &second["receipt"])]
+    {
+        write(&crate::gateway::with(&first, field, forged.clone()));
+        sandbox.fails("invalid", "message verify file");
+    }
+}

@@ -1,0 +1,232 @@
+//! The credit transfer.
+
+use std::fs;
+use std::path::Path;
+
+use keyturn_api::ErrorCode;
+
+use super::*;
+use crate::gateway::refused;
+use crate::operators::api;
+use crate::relay::{Fault, Relay};
+
+fn holds(path: &Path, word: &[u8]) -> bool {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().any(|it| holds(&it.path(), word)),
+        Err(_) => fs::read(path).unwrap_or_default().windows(word.len()).any(|it| it == word),
+    }
+}
+
+#[test]
+fn a_transfer_keeps_its_status_at_any_copy_with_no_history_and_no_node_has_a_customers_name() {
+    let town = Town::new();
+    let [alder, birch] = town.both();
+    let (message, said) = alder.transfer(&transfer(1), &birch, ACCEPT);
+    assert_eq!((&*said, &message["from"]), ("ACSC", &town.id("net/bank0").to_string().into()));
+    let id = message["id"].as_str().unwrap();
+    assert_eq!(texts(&message["xml"], &["MsgId", "Nm"]), format!("{id} Ann Lee Café Bleu"));
+    assert_eq!(alder.transfer(&transfer(2), &birch, DECLINE).1, "RJCT AC04");
+    let hasty = town.gateway(0, "--answer-within 1");
+    assert_eq!(hasty.send(&transfers(&[(3, "1"), (4, "99000000")])), "RJCT AB05 RJCT AM04");
+    let instant = "<PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf></GrpHdr>";
+    assert_eq!(alder.send(&transfer(5).replace("</GrpHdr>", instant)), "RJCT AB05");
+
+    let pruned = Relay::new(
+        api(&town.net, 0),
+        "statement|/envelopes|/transfers/",
+        Fault::Refuse(ErrorCode::Pruned),
+    );
+    let forgetful = town.gateway(0, &format!("--node {}", pruned.url));
+    let all = transfers(&[(1, "12.50"), (2, "12.50"), (3, "1"), (4, "99000000")]);
+    for copy in [&alder, &hasty, &forgetful] {
+        assert_eq!(copy.send(&all), "ACSC RJCT AC04 RJCT AB05 RJCT AM04");
+        for other in
+            [transfer(1).replace("Ann", "Bob"), transfers(&[(1, "13")]), transfers(&[(2, "13")])]
+        {
+            refused(409, "conflict", copy.post(&other));
+        }
+    }
+    let amount = r#"<OrgnlTxRef><IntrBkSttlmAmt Ccy="EUR">12.5</IntrBkSttlmAmt></OrgnlTxRef>"#;
+    assert_eq!(forgetful.send(&enquiry(&(uetr(2) + amount))), "RJCT AC04");
+    assert_eq!([1, 3, 9].map(|it| alder.send(&enquiry(&uetr(it)))), ["ACSC", "RJCT AB05", "PDNG"]);
+
+    // A copy that has seen nothing lists the same, and a second answer changes nothing.
+    let fresh = town.gateway(1, "");
+    assert_eq!(fresh.send(&answer(&message["id"], DECLINE)), "ACSC");
+    let listed = fresh.page("");
+    let kinds = Vec::from_iter(listed.iter().map(|it| it["kind"].as_str().unwrap()));
+    assert_eq!(kinds[0], "camt.053");
+    assert_eq!(kinds[1..], ["pacs.008", "pacs.002"].repeat(3));
+    assert_eq!((&listed[1], &listed), (&message, &birch.page("")));
+    assert_eq!(birch.send(&answer(&listed[5]["id"], ACCEPT)), "RJCT AB05");
+    assert_eq!(town.paid(), 1250);
+
+    town.net.stop(&[0]).unwrap();
+    let reference = hex::decode(message["reference"].as_str().unwrap()).unwrap();
+    assert!(holds(town.net.home(0).dir(), &reference), "the search can find what a node keeps");
+    for word in ["Ann Lee", "Bleu", "INV-1"] {
+        assert!(!holds(&town.net.dir, word.as_bytes()), "{word}");
+    }
+}
+
+#[test]
+fn an_end_finds_its_message_at_a_copy_that_starts_between_the_two() {
+    let town = Town::new();
+    let ([alder, birch], hasty) = (town.both(), town.gateway(0, "--answer-within 3"));
+    std::thread::scope(|scope| {
+        let both = scope.spawn(|| alder.send(&transfers(&[(1, "1"), (2, "2")])));
+        let [one, two] = birch.receive();
+        let late = scope.spawn(|| hasty.send(&transfer(3)));
+        let ([three], between) = (birch.receive(), birch.cursor.lock().clone());
+        assert_eq!(late.join().unwrap(), "RJCT AB05");
+        assert_eq!(birch.send(&enquiry(&about(&one["id"]))), "PDNG");
+        for (wrong, cause) in [
+            (uetr(2) + ACCEPT, "OrgnlUETR"),
+            (format!("<OrgnlEndToEndId>X</OrgnlEndToEndId>{ACCEPT}"), "OrgnlEndToEndId"),
+            ("<TxSts>RJCT</TxSts>".to_owned(), "needs a reason"),
+            ("<TxSts>PDNG</TxSts>".to_owned(), "ACCP or RJCT"),
+        ] {
+            let refusal = refused(400, "malformed", birch.post(&answer(&one["id"], &wrong)));
+            assert!(refusal["error"]["message"].as_str().unwrap().contains(cause), "{refusal}");
+        }
+        refused(400, "malformed", alder.post(&answer(&one["id"], ACCEPT)));
+        assert_eq!(birch.send(&answer(&one["id"], &(uetr(1) + ACCEPT))), "ACSC");
+        assert_eq!(birch.send(&answer(&two["id"], DECLINE)), "RJCT AC04");
+        assert_eq!(both.join().unwrap(), "ACSC RJCT AC04");
+        let ends = town.gateway(1, "").page(&format!("cursor={between}"));
+        let named = Vec::from_iter(ends.iter().map(|it| &it["ends"]));
+        assert_eq!(named, [&three["id"], &one["id"], &two["id"]]);
+        assert_eq!(texts(&ends[1]["xml"], &["OrgnlEndToEndId", "TxSts"]), "INV-1 ACSC");
+    });
+}
+
+#[test]
+fn a_running_gateway_follows_the_register() {
+    let town = Town::new();
+    let ([alder, birch], sandbox) = (town.both(), &town.sandbox);
+    fs::write(
+        sandbox.path("agents.csv"),
+        format!("agent,account\nBANKDE01,{}\n", town.id("test:5")),
+    )
+    .unwrap();
+    let with_file =
+        "gateway --from net/bank0 --token-file token --listen 127.0.0.1:0 --directory agents.csv";
+    assert!(sandbox.fails("bad_input", with_file).contains("no --directory"));
+    assert_eq!(alder.transfer(&transfer(1), &birch, ACCEPT).1, "ACSC");
+
+    sandbox.ok("member remove BANKDE01 --from test:0");
+    assert_eq!(alder.send(&transfers(&[(1, "12.50"), (2, "1")])), "ACSC RJCT CNOR");
+    sandbox.ok("member forget BANKDE01 --from test:0");
+    assert_eq!(alder.send(&transfer(1)), "ACSC");
+
+    // An account with no mailbox is paid at once, and a resend is the same payment once it has one.
+    sandbox.ok("member add test:5 --agent BANKDE01 --from test:0");
+    assert_eq!(alder.send(&transfers(&[(1, "12.50"), (3, "1")])), "ACSC ACSC");
+    sandbox.ok("member key --from test:5");
+    assert_eq!(alder.send(&transfers(&[(3, "1")])), "ACSC");
+    let listed =
+        Bank { gateway: Gateway::start(sandbox, "--from test:5"), cursor: Mutex::default() }
+            .page("");
+    assert_eq!(
+        (listed.len(), &listed[0]["kind"], &listed[0]["amount"]),
+        (1, &"camt.053".into(), &"100".into())
+    );
+
+    sandbox.ok("member add net/bank1 --agent BANKDE01 --move --from test:0");
+    sandbox.ok("member key --from net/bank1");
+    sandbox.ok("account lock net/bank1 --from test:0");
+    assert_eq!(alder.send(&transfers(&[(1, "12.50"), (3, "1"), (4, "1")])), "ACSC ACSC RJCT AB08");
+    assert_eq!(town.paid(), 1250);
+}
+
+#[test]
+fn a_copy_with_an_old_file_waits_for_the_new_one_and_a_lost_key_is_a_problem() {
+    let town = Town::new();
+    let ([alder, birch], sandbox) = (town.both(), &town.sandbox);
+    assert!(
+        sandbox.command("cp").args(["-a", "net/bank1", "net/bank7"]).status().unwrap().success()
+    );
+    let copy = town.gateway(7, "");
+    let (first, _) = alder.transfer(&transfer(1), &birch, ACCEPT);
+    sandbox.ok("member key --from net/bank1 --rotate");
+    let (second, _) = alder.transfer(&transfer(2), &birch, ACCEPT);
+    refused(503, "missing_key", copy.gateway.get("/v1/iso20022/inbox"));
+    refused(503, "missing_key", copy.post(&answer(&second["id"], ACCEPT)));
+    fs::copy(sandbox.path("net/bank1/member.secret"), sandbox.path("net/bank7/member.secret"))
+        .unwrap();
+    crate::support::until("it reads the file", || copy.gateway.get("/v1/iso20022/inbox").0 == 200);
+    let listed = copy.page("");
+    assert_eq!([&listed[1], &listed[3]], [&first, &second]);
+
+    for bank in ["net/bank0", "net/bank1"] {
+        fs::remove_file(sandbox.path(bank).join("member.secret")).unwrap();
+        sandbox.ok(&format!("member key --from {bank} --lost"));
+    }
+    refused(409, "conflict", alder.post(&transfer(1)));
+    let listed = town.gateway(1, "").page("");
+    assert!(listed[1]["problem"].as_str().unwrap().contains("no longer has"), "{}", listed[1]);
+    assert_eq!(
+        (texts(&listed[2]["xml"], &["TxSts"]), &listed[2]["ends"]),
+        ("ACSC".into(), &first["id"])
+    );
+    assert_eq!(alder.transfer(&transfer(3), &birch, ACCEPT).1, "ACSC");
+}
+
+#[test]
+fn a_deadline_that_passes_in_a_halt_gives_no_status_until_the_chain_has() {
+    let town = Town::new();
+    let (alder, birch) = (town.gateway(0, "--answer-within 4"), town.gateway(1, "").caught_up());
+    std::thread::scope(|scope| {
+        let payer = scope.spawn(|| alder.post(&transfer(1)));
+        let [message] = birch.receive();
+        town.net.pause(&[0]).unwrap();
+        refused(504, "undecided", birch.post(&answer(&message["id"], ACCEPT)));
+        refused(504, "undecided", payer.join().unwrap());
+        town.net.resume(&[0]).unwrap();
+        assert_eq!(
+            [birch.send(&answer(&message["id"], ACCEPT)), alder.send(&transfer(1))],
+            ["RJCT AB05"; 2]
+        );
+    });
+    assert_eq!(town.paid(), 0);
+}
+
+#[test]
+fn a_message_that_cannot_be_delivered_is_refused_and_moves_nothing() {
+    let town = Town::new();
+    let alder = town.gateway(0, "");
+    let noise = hex::encode(Vec::from_iter((0..40_000).map(|_| rand::random::<u8>())));
+    let with = |text: &str| {
+        transfer(1).replace(
+            "</CdtTrfTxInf>",
+            &format!("<RmtInf><Ustrd>{text}</Ustrd></RmtInf></CdtTrfTxInf>"),
+        )
+    };
+    for (xml, cause) in [
+        (with(&noise), "too long"),
+        (with(&"a".repeat(140_000)), "too long"),
+        (with("&#1;"), "control character"),
+        (transfer(1).replace("<ChrgBr>SLEV</ChrgBr>", ""), "needs CdtTrfTxInf/ChrgBr"),
+    ] {
+        let refusal = refused(400, "malformed", alder.post(&xml));
+        assert!(refusal["error"]["message"].as_str().unwrap().contains(cause), "{refusal}");
+    }
+    assert_eq!(alder.send(&enquiry(&uetr(1))), "PDNG");
+}
+
+#[test]
+fn a_load_makes_credit_transfers_between_a_test_networks_banks() {
+    let town = Town::new();
+    town.sandbox.ok("localnet up --dir net");
+    let summary = town.sandbox.ok("load --credit-transfers --rate 50 --seconds 2 --timeout 150");
+    let count = |name: &str| summary[name].as_u64().unwrap();
+    // A slow machine may let some expire. The load has held each status to the payer's statement.
+    assert_eq!(
+        (count("settled") + count("rejected"), count("bad_receipts")),
+        (100, 0),
+        "{summary}"
+    );
+    assert!(count("settled") > 0, "{summary}");
+    town.sandbox.ok("localnet down --dir net");
+    assert_eq!(keyturn::localnet::running_gateway(&town.sandbox.path("net/bank0")), None);
+}

@@ -1,0 +1,51 @@
+# The inbox, and the wait for an answer
+
+**Problem.** [Version 7](version-7.md) lets the chain carry a sealed message with a hold. The gateways had to use that with no state, at 10,000 credit transfers a second through 40 of them, and within 3 s.
+A credit transfer takes two blocks, so a gateway can afford no poll and no read for each transfer.
+
+## Waiting
+
+| Option | Why not |
+|---|---|
+| Ask the log for the hold's end, for each request | An absent entry waits for the node's read barrier, and each try can miss by a block |
+| A stream for each waiting request, as `/v1/incoming` has | Hundreds of streams of the same pages |
+| **One stream of the account's statement, which all requests share** | Chosen. It starts with the first request that needs it, and stops after a minute without one, so a gateway that only pays in JSON has none |
+
+The log remains for holds that are older than the stream, as a resend's is. Those look-ups share requests, and work on pruned nodes and in a halt.
+
+One node pushes the stream, and it may be slow. The gateway's own receipts show which blocks must have a page. If one is a block time late, a read from any node races the stream.
+
+A silent bank keeps its transfers waiting for 7 s, and they count toward the gateway's 20,000. So each bank may have only as many waiting as there is room left.
+
+## The id
+
+An answer names its message by a `MsgId` of 35 characters, and any copy must find the hold from that alone.
+
+| Option | Why not |
+|---|---|
+| The reference, and the start of the sender's account | An end also needs the amount, and the checks need the message, so it takes a search |
+| The order's id | It has 64 digits, and half of it finds nothing |
+| **The height and the position, with a checksum** | Chosen. One page of the statement has the entry, and one read has all of the block's letters |
+
+The price is the other direction. The entry of a hold's end does not say where the hold began, and the inbox's pacs.002 must name that. A copy that has seen the hold remembers it. Any other reads the statement backwards.
+A sender could make that search long with a hold that expires after days. But an expiry's id gives the hold's height, so only the bank's own late answers cause a search.
+
+## The register
+
+A register counts only as current state. A read for each message would add the read barrier to every transfer, and the register of a thousand banks has 1.3 MB.
+So the gateway proves its own account, whose state has the digest of all registers, and reads the register only when that has changed.
+
+We first planned to check once a second in the background. But a script that removes an agent and then pays it would have got `ACSC`. Now a message waits for a check that began after it came, and only a busy gateway checks beside its messages.
+A stale key does no harm, since the chain drops that message and the gateway seals it again. A message's `problem` counts only by a register that is as new as its block, or a new agent's first message would be lost for good.
+
+## Documents
+
+The receiver gets the sender's own elements, in the sender's version, and the gateway changes only the header's id and totals. Rewriting them into one version would lose what that lacks.
+The project holds no copy of the schemas, so the gateway checks only that the document is well-formed and has the parts that every version requires.
+
+A payment with no message is listed as a camt.053 with one entry. As a pacs.002 with `ACSC` it would look like the end of a transfer that the bank has never seen.
+
+A disclosure has the content that was hashed, and not the document. With the document, a changed `InstrId` or time would pass its check. It also lets the payer disclose, who cannot open its own ciphertext.
+
+A return's reference derives from the payment's, which its receiver must check. So a return with no UETR gets that reference as `OrgnlClrSysRef`.
+A second return of a payment gets a conflict and not `RJCT`: it may be a mended resend of the first, whose customer must not be credited again.
