@@ -88,11 +88,13 @@ impl Health {
         }
     }
 
-    /// Judges the votes once they are due.
+    /// Judges the votes once they are due. A validator that has yet to vote on its link is late too, so one
+    /// that has just returned is relied on only once it has shown that it keeps up.
     pub fn act(&mut self, peers: &Peers, fx: &mut Effects) {
         let Some((height, _)) = self.deadline.take_if(|(_, at)| fx.reached(*at)) else { return };
         self.judged = height;
-        for (id, _) in peers.validators().filter(|(_, link)| link.voting) {
+        for (id, _) in peers.validators().filter(|(_, it)| it.voting || it.voted == Height::GENESIS)
+        {
             let record = self.record(id);
             record.late = record.late << 1 | u8::from(record.voted < height);
         }
@@ -144,6 +146,22 @@ impl Health {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_validator_that_has_just_returned_is_relied_on_after_two_prompt_votes() {
+        let (mut health, mut peers, id) = (Health::default(), Peers::default(), ValidatorId(4));
+        let (peer, now) = (crate::Peer::Validator(id), Duration::ZERO);
+        peers.link(peer, now, Default::default(), now);
+        let mut is_prompt_after = |height: &u64| {
+            let (height, is_voting) = (Height(*height), *height >= 10);
+            peers.saw_presence(peer, height.back(1), is_voting, now);
+            health.saw_vote(id, if is_voting { height } else { Height::GENESIS });
+            health.expect_votes(height, now);
+            health.act(&peers, &mut Effects::default());
+            health.is_prompt(id)
+        };
+        assert_eq!(Vec::from_iter((5..13).filter(&mut is_prompt_after)), [5, 6, 11, 12]);
+    }
 
     #[test]
     fn a_relay_that_keeps_going_does_not_shield_the_lanes_of_its_own_column() {
