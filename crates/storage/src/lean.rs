@@ -1,12 +1,12 @@
 //! Lean bodies: those that are [mostly signatures](Body::is_mostly_signatures) come without them, and
 //! all others as they are. That is all that it takes to bring a state forward.
 
-use std::io;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Body, Height, Tree, Witnesses};
+use keyturn_chain::{Body, Height, Tree, Witnesses, decode, encode};
 
-use crate::{ChainReader, Proofs};
+use crate::ChainReader;
 
 /// What it takes to read a stored body without reading its witnesses.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,29 +24,32 @@ impl WitnessNote {
     }
 }
 
-/// The lean body of `height`, as its header has it.
-pub fn lean_body<R: ChainReader + ?Sized>(chain: &R, height: Height) -> io::Result<Option<Body>> {
-    if let Some(body) = unchecked_lean_body(chain, height)
-        && chain.header(height)?.is_some_and(|header| body.contents().check(&header).is_ok())
-    {
-        return Ok(Some(body));
-    }
-    // Reading all of it tells a wrong note from damage, and has that mended.
-    let mut body = chain.body(height)?;
-    body.iter_mut().filter(|it| it.is_mostly_signatures()).for_each(Body::prune_witnesses);
-    Ok(body)
+/// The lean body of `height`, by the store's note. Damage may go unnoticed.
+pub fn unchecked_lean_body<R: ChainReader + ?Sized>(chain: &R, height: Height) -> Option<Body> {
+    decode(&lean_part(chain, height, 0..usize::MAX)?).ok()
 }
 
-/// The same by the store's note, if it has one. Damage may go unnoticed.
-pub fn unchecked_lean_body<R: ChainReader + ?Sized>(chain: &R, height: Height) -> Option<Body> {
+/// The encoding of the lean body of `height`, if the store's note gives the one that its header names.
+pub fn lean_bytes<R: ChainReader + ?Sized>(chain: &R, height: Height) -> Option<Vec<u8>> {
+    let (bytes, header) = (lean_part(chain, height, 0..usize::MAX)?, chain.header(height).ok()??);
+    decode::<Body>(&bytes).ok()?.contents().check(&header).is_ok().then_some(bytes)
+}
+
+/// Some of [`lean_bytes`], unchecked. It reads no more than those.
+pub fn lean_part<R: ChainReader + ?Sized>(
+    chain: &R,
+    height: Height,
+    range: Range<usize>,
+) -> Option<Vec<u8>> {
     /// Enough of an encoding for its clock, its batches and the form of its witnesses.
     const START_BYTES: usize = 64;
     let WitnessNote { tree, end } = chain.witness_note(height)?;
     let part = |range| chain.body_part(height, range).ok().flatten();
     let start = part(0..START_BYTES).filter(|start| !Body::is_pruned_encoding(start))?;
-    let start = BorshDeserialize::deserialize(&mut &start[..]).ok()?;
-    let rest = part(end as usize..usize::MAX)?;
-    let (next, mut rest) = rest.split_first_chunk()?;
-    let body = Body::read_after_witnesses(start, Witnesses::Pruned(tree), *next, &mut rest);
-    body.ok().filter(|_| rest.is_empty())
+    let (clock_ms, batches) = BorshDeserialize::deserialize(&mut &start[..]).ok()?;
+    let start = Body { clock_ms, batches, witnesses: Witnesses::Pruned(tree), ..Body::default() };
+    let start = &encode(&start)[..start.witnesses_end()];
+    let stored = |at: usize| at.saturating_sub(start.len()).saturating_add(end as usize);
+    let rest = part(stored(range.start)..stored(range.end))?;
+    Some([&start[range.start.min(start.len())..range.end.min(start.len())], &rest].concat())
 }

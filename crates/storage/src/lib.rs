@@ -33,7 +33,7 @@ use keyturn_crypto::Hash;
 pub use keyturn_ledger::{
     HeldRuns, KeyDisk, KeySizes, KeyStore, Manifest, NamedFiles, RunDigest, named_files,
 };
-pub use lean::{WitnessNote, lean_body, unchecked_lean_body};
+pub use lean::{WitnessNote, lean_bytes, lean_part, unchecked_lean_body};
 pub use memory::{MemoryChain, MemoryKeys, MemoryLog, Pool, Traffic};
 pub use mend::{Mended, Mending};
 pub use proofs::{KeptBlocks, Missing, Proofs, receipt_at};

@@ -3,11 +3,11 @@
 use std::io;
 
 use borsh::BorshSerialize;
-use keyturn_chain::{Body, Committee, Height, encode};
+use keyturn_chain::{Body, Committee, Height};
 
 use super::wire::{Copies, MAX_ITEMS, PIECE_BYTES, REPLY_BYTES};
 use super::{Ask, EpochStartProof, Holdings, Piece, Reply, Request, Response, Stretch};
-use keyturn_storage::{ChainReader, Proofs, Stock, lean_body, within};
+use keyturn_storage::{ChainReader, Proofs, Stock, lean_bytes, lean_part, within};
 
 /// Answers any request, however wild, with a bounded amount of reading.
 pub fn serve<R: ChainReader + ?Sized>(chain: &R, request: Request) -> io::Result<Response> {
@@ -219,14 +219,20 @@ impl<R: ChainReader + ?Sized> Reading<'_, R> {
             return Ok(archive(height)
                 .filter(suits)
                 .and_then(|it| Some(it.get(offset..)?.to_vec())));
-        } else if self.copies == Copies::Lean && self.chain.witness_note(height).is_some() {
-            // Any other body goes as it is stored, which spares decoding it.
-            let bytes = lean_body(self.chain, height)?.map(|body| encode(&body));
-            return Ok(bytes.and_then(|it| Some(it.get(offset..)?.to_vec())));
+        }
+        let range = offset..offset + PIECE_BYTES + 1;
+        // Any other body goes as it is stored. So does one with a wrong note, which finds any damage.
+        let lean = match (self.copies, offset) {
+            (Copies::Lean, 0) => lean_bytes(self.chain, height),
+            (Copies::Lean, _) => lean_part(self.chain, height, range.clone()),
+            (Copies::Signed | Copies::Any, _) => None,
+        };
+        if lean.is_some() {
+            return Ok(lean);
         } else if offset == 0 {
             return Ok(self.chain.body_bytes(height)?.filter(suits));
         }
-        let part = self.chain.body_part(height, offset..offset + PIECE_BYTES + 1)?;
+        let part = self.chain.body_part(height, range)?;
         Ok(part.filter(|_| gives_unsigned || self.chain.stock().signed.contains(&height.0)))
     }
 }

@@ -9,7 +9,7 @@ use keyturn_ledger::{Batch, Bundle};
 use keyturn_protocol::executor::Settings;
 use keyturn_protocol::sync::{Reply, Response};
 use keyturn_protocol::{Purpose, Task};
-use keyturn_storage::{ChainReader, ChainWriter, MemoryChain, Proofs};
+use keyturn_storage::{ChainReader, ChainWriter, MemoryChain, Proofs, lean_bytes, lean_part};
 
 use crate::network::{Network, secret, settings};
 use crate::node::Node;
@@ -107,6 +107,19 @@ fn a_validator_catches_up_without_signatures_and_fetches_them_once_it_votes_or_h
     assert_eq!(restarted.height(), Some(network.height()));
     restarted.link(source);
     [&mut node, &mut restarted].into_iter().for_each(|node| fetch_signatures(node, source));
+}
+
+#[test]
+fn a_piece_of_a_lean_body_is_read_by_itself() {
+    let (network, _) = with_lattice_payments(10);
+    let (disk, height) = (&network.node.disk, network.height());
+    let whole = lean_bytes(disk, height).unwrap();
+    for start in (0..100).chain([whole.len() - 20, whole.len()]) {
+        disk.take_traffic();
+        let part = lean_part(disk, height, start..start + 50).unwrap();
+        assert_eq!(part, whole[start..whole.len().min(start + 50)]);
+        assert!(disk.take_traffic().body_bytes_read < 128);
+    }
 }
 
 #[test]
