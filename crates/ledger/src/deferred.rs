@@ -2,9 +2,10 @@
 
 use keyturn_chain::{Body, Header, Height, LogEntry, Round};
 
+use crate::clear::Gist;
 use crate::execute::{Results, Setting};
 use crate::settle::RunningHashes;
-use crate::{Log, Mismatch, State, StateSize, trees};
+use crate::{Hashed, Log, Mismatch, Remains, State, StateSize, trees};
 
 /// A state that has taken in bodies without their headers, and can be had only by matching a header's root.
 ///
@@ -51,8 +52,16 @@ impl Redo {
     /// Takes in the next body, whose header records `round`, and gives what that adds to the log. Those
     /// entries are right only if [`Self::finish`] then succeeds.
     pub fn add(&mut self, round: Round, body: &Body) -> Vec<LogEntry> {
-        let gists = trees::gists(&body.transfers);
-        let (verdict, writes) = self.state.settle_listed(body, &gists, RunningHashes::Trusted);
+        self.settle(round, body, &trees::gists(&body.transfers))
+    }
+
+    /// As [`Self::add`], and it need hash no transfer.
+    pub fn add_hashed(&mut self, round: Round, hashed: &Hashed) -> Vec<LogEntry> {
+        self.settle(round, hashed.body(), &hashed.gists)
+    }
+
+    fn settle(&mut self, round: Round, body: &Body, gists: &[Vec<Gist>]) -> Vec<LogEntry> {
+        let (verdict, writes) = self.state.settle_listed(body, gists, RunningHashes::Trusted);
         self.verdict = self.verdict.and(verdict);
         let Results { trace, effect: (changes, ()), .. } =
             self.state.changes(Setting::of(round, body), writes, |_| ());
@@ -77,5 +86,11 @@ impl Redo {
         }
         state.summarize_again();
         if state.root() == root { Ok(state) } else { Err(Mismatch::Header("state root")) }
+    }
+}
+
+impl From<Redo> for Remains {
+    fn from(redo: Redo) -> Self {
+        redo.state.into()
     }
 }

@@ -130,6 +130,24 @@ impl References {
         references
     }
 
+    /// As [`Self::new`]. If most of `runs` are its own, it indexes only the others.
+    pub fn moved_on(mut self, released: Hash, mut runs: Vec<Run>) -> Self {
+        let first =
+            self.runs().position(|own| runs.first().is_some_and(|it| it.digest == own.digest));
+        let released_runs = first.unwrap_or(self.runs.len());
+        let kept = self.runs.len() - released_runs;
+        let digest = |run: &Run| run.digest;
+        let goes_on =
+            self.runs().skip(released_runs).map(digest).eq(runs.iter().take(kept).map(digest));
+        if !goes_on || 2 * kept < runs.len().max(self.runs.len()) {
+            drop(self);
+            return Self::new(released, runs);
+        }
+        let span = Span::new(released, runs.iter().map(|run| &run.digest));
+        self.apply(Change { released_runs, added: runs.split_off(kept), span });
+        self
+    }
+
     pub fn span(&self) -> Span {
         self.span
     }
@@ -215,5 +233,41 @@ impl References {
         let after = self.runs.partition_point(|(first, _)| age(*first) >= age(serial));
         let (first, run) = &self.runs[after - 1];
         (run, serial.wrapping_sub(*first))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use keyturn_chain::Reference;
+
+    use super::*;
+
+    fn run(height: u64, sender: u32) -> Run {
+        let key = |at: u64| LogKey {
+            sender,
+            reference: Reference(u128::from(9 * height + at).to_le_bytes()),
+        };
+        Run::new(Place { height: Height(height), position: 0 }, &Vec::from_iter((0..9).map(key)))
+    }
+
+    #[test]
+    fn references_that_have_moved_on_are_those_of_the_later_state_whatever_the_earlier_had() {
+        let ranges = || (0..7).flat_map(|start| (start..7).map(move |end| start..end));
+        let runs = |heights: Range<u64>, wrong| {
+            Vec::from_iter(heights.map(|height| run(height, (Some(height) == wrong).into())))
+        };
+        let all = [0, 1].map(|sender| (0..7).map(move |height| run(height, sender)));
+        let all = Vec::from_iter(all.into_iter().flatten().flat_map(|run| run.held.to_vec()));
+        for (earlier, later) in ranges().flat_map(|one| ranges().map(move |it| (one.clone(), it))) {
+            for wrong in [None, Some(3)] {
+                let earlier = References::new(Hash([1; 32]), runs(earlier.clone(), wrong));
+                let moved = earlier.moved_on(Hash([2; 32]), runs(later.clone(), None));
+                let new = References::new(Hash([2; 32]), runs(later.clone(), None));
+                assert_eq!((moved.span(), moved.count()), (new.span(), new.count()));
+                assert!(all.iter().all(|key| moved.find(key) == new.find(key)));
+            }
+        }
     }
 }

@@ -76,7 +76,7 @@ pub struct Hashed {
     body: Arc<Body>,
     contents: Contents,
     paths: Levels,
-    gists: Vec<Vec<Gist>>,
+    pub(crate) gists: Vec<Vec<Gist>>,
     ids: Arc<Vec<TransferId>>,
 }
 

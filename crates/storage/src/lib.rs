@@ -201,7 +201,7 @@ pub trait ChainReader {
 ///
 /// Readers may see a write at once. After a crash, all that was synced is there, and of the rest:
 /// some first [`Append`]s, each whole, and any bodies and certificates of those headers.
-pub trait ChainWriter: ChainReader {
+pub trait ChainWriter: ChainReader + Sync {
     /// Adds the next handover, and syncs it. It comes before its header is appended.
     fn append_handover(&mut self, handover: &Handover) -> io::Result<()>;
 
@@ -305,7 +305,13 @@ pub trait ChainWriter: ChainReader {
     /// A crash may have taken any part, or the keys that it names.
     fn downloaded_part(&self, index: u32) -> io::Result<Option<Vec<u8>>>;
 
-    /// Adds a verified part, in any order. It drops the download of any other height.
+    /// The runs of recent references that a downloaded part may leave empty.
+    fn held_runs(&self) -> HeldRuns {
+        HeldRuns::new()
+    }
+
+    /// Adds a verified part: the first, and then the others in any order. It drops the download of any
+    /// other height.
     fn put_downloaded_part(&mut self, height: Height, index: u32, part: &[u8]) -> io::Result<()>;
 
     /// Ends the download. If it is of `height` and has so many `parts`, it becomes a snapshot as a

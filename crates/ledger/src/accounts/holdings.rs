@@ -58,6 +58,12 @@ impl Holdings {
         (*accounts, money.0) = (*accounts - 1, money.0.wrapping_sub(Holding::of(record).money.0));
     }
 
+    pub fn join(mut self, other: Self) -> Self {
+        self.inline.add(other.inline);
+        other.others.into_iter().for_each(|(of, it)| self.others.entry(of).or_default().add(it));
+        Self { long_key_bytes: self.long_key_bytes + other.long_key_bytes, ..self }
+    }
+
     /// Of each suite that has any accounts of `asset`.
     pub fn by_suite(&self, asset: AssetId) -> BTreeMap<Suite, Holding> {
         let mut all = BTreeMap::<_, Holding>::new();

@@ -65,8 +65,8 @@ fn read(place: &Place, fingerprint: &Hash) -> io::Result<Owner> {
 }
 
 impl Stored {
-    fn filed(place: Place, keys: Option<&Owner>) -> Self {
-        let copy = keys.filter(|_| place.take_memory()).map(|keys| Box::new(keys.clone()));
+    fn filed(place: Place, keys: Option<Cow<'_, Owner>>) -> Self {
+        let copy = keys.filter(|_| place.take_memory()).map(|keys| Box::new(keys.into_owned()));
         Self::Filed(place.into(), copy)
     }
 }
@@ -94,7 +94,7 @@ impl LongKeys {
         let keys = (reads || is_mixed).then(|| read(&place, &fingerprint));
         let keys = keys.transpose().inspect_err(blame)?;
         let mix = keys.as_ref().and_then(mix_of);
-        Ok(Self { fingerprint, width, mix, stored: Stored::filed(place, keys.as_ref()) })
+        Ok(Self { fingerprint, width, mix, stored: Stored::filed(place, keys.map(Cow::Owned)) })
     }
 
     /// The same keys in a file of `store`, unless they are there already. If the disk fails they stay
@@ -104,7 +104,11 @@ impl LongKeys {
         let Stored::Passing(keys) = &self.stored else { return None };
         let place =
             store.append(&encode(keys)).map_err(|error| store.note_unwritten(error)).ok()?;
-        Some(Self { stored: Stored::filed(place, Some(keys)), mix: self.mix.clone(), ..*self })
+        Some(Self {
+            stored: Stored::filed(place, Some(Cow::Borrowed(keys))),
+            mix: self.mix.clone(),
+            ..*self
+        })
     }
 
     /// Their name in a new snapshot. This moves them if their file is to go, and mends that if the

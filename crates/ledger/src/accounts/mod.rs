@@ -79,20 +79,22 @@ impl Accounts {
     pub fn new(records: Pages, tree: Levels, widths: KeyWidths) -> Result<Self, AllocationError> {
         let id =
             |number| records.get(number).map(|record| record.posting.account).unwrap_or_default();
-        let (mut holdings, mut supply) = (Holdings::default(), 0_u128);
-        let add_up = || {
-            for record in records.iter() {
+        let count = records.len();
+        let runs = (0..count).step_by(ACCOUNTS_A_RUN).map(|at| (at..count).take(ACCOUNTS_A_RUN));
+        let sums = parallel::map_as_they_come(count as usize, runs.clone(), |numbers| {
+            let (mut holdings, mut supply) = (Holdings::default(), 0_u128);
+            for record in numbers.filter_map(|number| records.get(number)) {
                 holdings.count_in(record);
                 if record.standing.asset() == AssetId::FIRST {
                     supply += u128::from(record.posting.balance.0);
                 }
             }
-        };
-        let count = records.len();
-        let run = |first: u32| (first..count).take(ACCOUNTS_A_RUN).map(|at| (key(&id(at)), at));
-        let runs = (0..count).step_by(ACCOUNTS_A_RUN).map(run).collect();
-        let index = || Index::new(runs, count, |one, other| id(one) == id(other));
-        let ((), numbers) = parallel::join(count as usize, add_up, index);
+            (holdings, supply)
+        });
+        let supply: u128 = sums.iter().map(|(_, supply)| supply).sum();
+        let holdings = sums.into_iter().map(|it| it.0).fold(Holdings::default(), Holdings::join);
+        let keys = runs.map(|numbers| numbers.map(|at| (key(&id(at)), at))).collect();
+        let numbers = Index::new(keys, count, |one, other| id(one) == id(other));
         let numbers = numbers.map_err(|number| AllocationError::Repeated(id(number)))?;
         u64::try_from(supply).map_err(|_| AllocationError::Supply)?;
         Ok(Self {

@@ -169,6 +169,18 @@ impl Subtree {
         (self.height - GROUP_HEIGHT) as usize
     }
 
+    /// Gives `tree` the nodes of this subtree, from the `levels` over its groups.
+    pub fn copy_into(&self, tree: &mut Levels, levels: &Levels) {
+        let groups = self.groups();
+        let own = groups.len().next_power_of_two().ilog2() as usize;
+        for level in 0..=own {
+            let nodes = levels.level(level);
+            tree.level_mut(level)[groups.start >> level..][..nodes.len()].copy_from_slice(nodes);
+        }
+        // The last one may be short, and then has its root at its top levels too.
+        tree.rehash(groups, own..self.level());
+    }
+
     pub fn root_in(&self, tree: &Levels) -> Hash {
         let node = tree.level(self.level()).get(self.groups().start >> self.level());
         // A tree that is lower than the subtree is all of it.

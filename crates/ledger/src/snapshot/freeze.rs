@@ -32,11 +32,13 @@ pub struct Frozen {
 pub type HeldRuns = HashSet<RunDigest>;
 
 /// About how long a state's full snapshot is.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct StateSize {
     pub bytes: u64,
     /// The part of that which is long keys. A node's own snapshots only name them.
     pub long_key_bytes: u64,
+    /// The part that is recent references.
+    pub reference_bytes: u64,
 }
 
 impl State {
@@ -51,6 +53,7 @@ impl State {
         StateSize {
             bytes: accounts + long_key_bytes + references + keys + holds + self.registers.bytes(),
             long_key_bytes,
+            reference_bytes: references,
         }
     }
 
@@ -134,12 +137,8 @@ impl Frozen {
         let Self { manifest, records, runs, holds, registers, key_store, .. } = self;
         let lengths = manifest.account_chunks().map(|chunk| chunk.accounts.len() as u32);
         let accounts = records.split(lengths.collect::<Vec<_>>().into_iter());
-        let references = manifest.run_chunks().into_iter().map(move |chunk| {
-            let lists = runs[chunk]
-                .iter()
-                .map(|run| if held.contains(&run.digest) { &[][..] } else { &run.held });
-            encode_sized(&Vec::from_iter(lists))
-        });
+        let references = manifest.run_chunks().into_iter();
+        let references = references.map(move |chunk| encode_runs(&runs[chunk], &held));
         let keys = manifest.key_chunks().into_iter().map(|chunk| encode(&chunk.keys()));
         let accounts = accounts
             .map(move |it| encode_list(it.iter().map(View::to_record), key_store.as_deref()));
@@ -151,4 +150,10 @@ impl Frozen {
                 .map(Ok),
         )
     }
+}
+
+/// A chunk of references, in which those that a store has `held` are left empty.
+pub(super) fn encode_runs(runs: &[Run], held: &HeldRuns) -> Vec<u8> {
+    let lists = runs.iter().map(|run| if held.contains(&run.digest) { &[][..] } else { &run.held });
+    encode_sized(&Vec::from_iter(lists))
 }

@@ -5,18 +5,21 @@
 //! records and not pages, since writes scatter: a fifth of the accounts lie on nearly every page.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::{io, iter};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Genesis, Header, Height, LogKey, Posting, Standing, decode, encode};
 
+use super::restore::Decoded;
 use super::{
     Frozen, KeySource, ListReader, Manifest, Restore, SnapshotError, WithKeys, encode_list,
     encode_sized,
 };
-use crate::Redo;
 use crate::accounts::{AccountKeys, KeyStore, Pages, Record, View, Written};
+use crate::references::Run;
+use crate::{Redo, parallel};
 
 pub(super) struct Logged {
     number: u32,
@@ -80,18 +83,27 @@ impl Frozen {
     }
 }
 
-/// Builds a state from an increment and its base. It reads each once and in order.
+/// Builds a state from an increment and its base. It reads each once and in order, on all cores.
 #[derive(Debug)]
 pub struct Rebuild {
     restore: Restore,
-    base: Manifest,
-    /// The base's chunks of accounts and of references that are yet to be read.
-    account_chunks: VecDeque<u32>,
-    run_chunks: VecDeque<(u32, usize)>,
+    base_height: Height,
+    /// The base's chunks that are yet to be read, with how many accounts each has.
+    account_chunks: VecDeque<(u32, usize)>,
+    /// The same, with the places in each of the runs that the state still holds.
+    run_chunks: VecDeque<(u32, Range<usize>)>,
     /// What has been read of the base, and not used yet.
     records: Pages,
     runs: VecDeque<Vec<LogKey>>,
     written: Written,
+}
+
+/// What the base has of one chunk of the state.
+enum Old {
+    /// From this number on.
+    Accounts(u32, Pages),
+    References(Vec<Vec<LogKey>>),
+    Nothing,
 }
 
 impl Rebuild {
@@ -104,18 +116,16 @@ impl Rebuild {
     ) -> Result<Self, SnapshotError> {
         let still_held = base.runs.iter().position(|run| Some(run) == own.runs.first());
         let released = still_held.unwrap_or(base.runs.len());
-        let first = base.subtrees.len() as u32;
-        let run_chunks = (first..).zip(base.run_chunks()).filter(|(_, runs)| runs.end > released);
+        let runs = (base.subtrees.len() as u32..).zip(base.run_chunks());
+        let held = |runs: Range<usize>| released.saturating_sub(runs.start)..runs.len();
         Ok(Self {
             restore: Restore::new(genesis, own, Some(header))?,
-            account_chunks: (0..first).collect(),
-            run_chunks: run_chunks
-                .map(|(at, runs)| (at, released.saturating_sub(runs.start)))
-                .collect(),
+            base_height: base.height(),
+            account_chunks: (0..).zip(base.account_chunks().map(|it| it.accounts.len())).collect(),
+            run_chunks: runs.map(|(at, it)| (at, held(it))).filter(|it| !it.1.is_empty()).collect(),
             records: Pages::default(),
             runs: VecDeque::new(),
             written: Written::default(),
-            base,
         })
     }
 
@@ -129,58 +139,102 @@ impl Rebuild {
         Self { restore: self.restore.deferring_checks(), ..self }
     }
 
-    pub fn manifest(&self) -> &Manifest {
-        self.restore.manifest()
+    pub fn is_complete(&self) -> bool {
+        self.restore.is_complete()
     }
 
-    /// The chunk that [`Self::add`] takes next, unless it is complete.
-    pub fn next_chunk(&self) -> Option<u32> {
-        self.restore.missing().next()
-    }
-
-    /// Takes the increment's part for the next chunk. `read_base` gives a chunk of the base.
-    pub fn add<E: From<SnapshotError>>(
+    /// Takes the next few chunks. `read` gives the increment's part for one, and `read_base` a chunk
+    /// of the base.
+    pub fn add_some<E: From<SnapshotError> + Send>(
         &mut self,
-        part: &[u8],
-        read_base: impl Fn(u32) -> Result<Vec<u8>, E>,
+        read: impl Fn(u32) -> Result<Vec<u8>, E> + Sync,
+        read_base: impl Fn(u32) -> Result<Vec<u8>, E> + Sync,
     ) -> Result<(), E> {
-        let index = self.next_chunk().ok_or(SnapshotError::Manifest)?;
-        let (manifest, at) = (self.restore.manifest(), index as usize);
-        let accounts = manifest.account_chunks().nth(at).map(|chunk| chunk.accounts);
-        let run_chunk = at.saturating_sub(manifest.subtrees.len());
-        let is_right = if let Some(numbers) = accounts {
-            let count = numbers.len() as u32;
-            while self.records.len() < count
-                && let Some(chunk) = self.account_chunks.pop_front()
-            {
-                if !self.records.is_whole_pages() {
-                    return Err(SnapshotError::Chunk(index).into());
-                }
-                self.records.append(records_in(&read_base(chunk)?, self.restore.key_source())?);
-            }
-            let old = self.records.take_front(count);
-            let records = overlay(
-                old,
-                numbers.start,
-                log_in(part, self.restore.key_source())?,
-                &mut self.written,
-            );
-            records.is_some_and(|records| self.restore.add_accounts(at, records))
-        } else if let Some(runs) = manifest.run_chunks().get(run_chunk) {
-            let digests = manifest.runs[runs.clone()].iter();
-            let old = digests.filter(|run| run.first.height <= self.base.height()).count();
-            while self.runs.len() < old
-                && let Some((chunk, released)) = self.run_chunks.pop_front()
-            {
-                self.runs.extend(decoded::<Vec<_>>(&read_base(chunk)?)?.into_iter().skip(released));
-            }
-            let old = self.runs.drain(..old.min(self.runs.len()));
-            let lists = old.chain(decoded::<Vec<_>>(part)?).collect();
-            self.restore.add_references(run_chunk, lists)
-        } else {
-            return Ok(self.restore.add_stored(index, part)?);
+        let slice = self.restore.next_slice();
+        self.read_base_for(&slice, read_base)?;
+        let jobs = Vec::from_iter(slice.into_iter().map(|index| (index, self.take_old(index))));
+        let join = |(index, old)| Ok::<_, E>((index, self.join(index, old, read(index)?)?));
+        for joined in parallel::map_as_they_come(self.restore.items(), jobs.into_iter(), join) {
+            let (index, (decoded, written)) = joined?;
+            written.into_iter().for_each(|(number, keys)| self.written.note(number, keys));
+            self.restore.keep(index, decoded)?;
+        }
+        Ok(())
+    }
+
+    /// How many of a chunk's runs are the base's.
+    fn old_runs(&self, index: u32) -> Option<usize> {
+        let runs = self.restore.runs_of(index)?.iter();
+        Some(runs.filter(|run| run.first.height <= self.base_height).count())
+    }
+
+    /// Reads as far into the base as the chunks of `slice` reach.
+    fn read_base_for<E: From<SnapshotError> + Send>(
+        &mut self,
+        slice: &[u32],
+        read: impl Fn(u32) -> Result<Vec<u8>, E> + Sync,
+    ) -> Result<(), E> {
+        let accounts = slice.iter().filter_map(|&at| self.restore.accounts_of(at));
+        let lacking = accounts.map(|it| it.len()).sum::<usize>();
+        let lacking = lacking.saturating_sub(self.records.len() as usize);
+        let chunks = take_enough(&mut self.account_chunks, lacking, |count| *count);
+        let (items, source) = (self.restore.items(), self.restore.key_source());
+        let decode_accounts = |(at, count): (u32, usize)| {
+            let records = Pages::decode(ListReader::new(&read(at)?, source)?)?;
+            let is_whole = records.len() as usize == count;
+            is_whole.then_some(records).ok_or(E::from(SnapshotError::Chunk(at)))
         };
-        if is_right { Ok(()) } else { Err(SnapshotError::Chunk(index).into()) }
+        for records in parallel::map_as_they_come(items, chunks.into_iter(), decode_accounts) {
+            if !self.records.is_whole_pages() {
+                return Err(SnapshotError::Manifest.into());
+            }
+            self.records.append(records?);
+        }
+        let runs = slice.iter().filter_map(|&at| self.old_runs(at)).sum::<usize>();
+        let lacking = runs.saturating_sub(self.runs.len());
+        let chunks = take_enough(&mut self.run_chunks, lacking, Range::len);
+        let decode_runs = |(at, held): (u32, Range<usize>)| {
+            Ok::<_, E>(decoded::<Vec<Vec<LogKey>>>(&read(at)?)?.into_iter().skip(held.start))
+        };
+        for runs in parallel::map_as_they_come(items, chunks.into_iter(), decode_runs) {
+            self.runs.extend(runs?);
+        }
+        Ok(())
+    }
+
+    fn take_old(&mut self, index: u32) -> Old {
+        if let Some(numbers) = self.restore.accounts_of(index) {
+            Old::Accounts(numbers.start, self.records.take_front(numbers.len() as u32))
+        } else if let Some(count) = self.old_runs(index) {
+            Old::References(self.runs.drain(..count.min(self.runs.len())).collect())
+        } else {
+            Old::Nothing
+        }
+    }
+
+    /// A chunk of the state. With it come the accounts that `part` has, and whether it has their keys.
+    fn join(
+        &self,
+        index: u32,
+        old: Old,
+        part: Vec<u8>,
+    ) -> Result<(Decoded, Vec<(u32, bool)>), SnapshotError> {
+        let mut written = Vec::new();
+        let decoded = match old {
+            Old::Accounts(first, records) => {
+                let log = log_in(&part, self.restore.key_source())?;
+                written.extend(log.iter().map(|it| (it.number, it.keys.is_some())));
+                let records = overlay(records, first, log);
+                records.map(|it| self.restore.checked(index, it)).transpose()?
+            }
+            Old::References(mut lists) => {
+                lists.extend(decoded::<Vec<_>>(&part)?);
+                let digests = self.restore.runs_of(index).unwrap_or_default();
+                Run::checked(digests, &lists).map(Decoded::References)
+            }
+            Old::Nothing => Some(Decoded::Other(part)),
+        };
+        Ok((decoded.ok_or(SnapshotError::Chunk(index))?, written))
     }
 
     /// The state, whose next increment has the same base.
@@ -193,8 +247,18 @@ fn decoded<T: BorshDeserialize>(part: &[u8]) -> Result<T, SnapshotError> {
     Ok(decode(part)?)
 }
 
-fn records_in(part: &[u8], source: KeySource<'_>) -> Result<Pages, SnapshotError> {
-    Pages::decode(ListReader::new(part, source)?)
+/// The first of `chunks`, until they have so many items.
+fn take_enough<T>(
+    chunks: &mut VecDeque<(u32, T)>,
+    mut lacking: usize,
+    count: impl Fn(&T) -> usize,
+) -> Vec<(u32, T)> {
+    let next = || {
+        let chunk = chunks.pop_front_if(|_| lacking > 0)?;
+        lacking = lacking.saturating_sub(count(&chunk.1));
+        Some(chunk)
+    };
+    iter::from_fn(next).collect()
 }
 
 fn log_in(part: &[u8], source: KeySource<'_>) -> Result<Vec<Logged>, SnapshotError> {
@@ -205,15 +269,9 @@ fn log_in(part: &[u8], source: KeySource<'_>) -> Result<Vec<Logged>, SnapshotErr
 }
 
 /// The base's `records` from the number `first` on, with the logged ones in their places.
-fn overlay(
-    mut records: Pages,
-    first: u32,
-    log: Vec<Logged>,
-    written: &mut Written,
-) -> Option<Pages> {
+fn overlay(mut records: Pages, first: u32, log: Vec<Logged>) -> Option<Pages> {
     for Logged { number, posting, standing, keys } in log {
         let at = number.checked_sub(first).filter(|at| *at <= records.len())?;
-        written.note(number, keys.is_some());
         let keys = keys.or_else(|| Some(records.get(at)?.keys.clone()))?;
         records.set(at, Record { posting, standing, keys });
     }

@@ -15,7 +15,7 @@ pub use manifest::Manifest;
 pub use part::named_files;
 use part::{KeySource, encode_list};
 pub(crate) use part::{ListReader, WithKeys};
-pub use restore::Restore;
+pub use restore::{Remains, Restore};
 
 use crate::AllocationError;
 

@@ -1,25 +1,27 @@
 //! Building a state from a snapshot.
 
+use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use keyturn_chain::merkle::Levels;
-use keyturn_chain::{Genesis, Header, LogKey, Row, decode};
+use keyturn_chain::{Genesis, Header, Row, decode};
 use keyturn_crypto::Hash;
 use keyturn_governance::{KeyChunk, UsedKeys};
 
+use super::freeze::encode_runs;
 use super::manifest::Point;
-use super::{KeySource, ListReader, Manifest, SnapshotError, encode_list};
+use super::{HeldRuns, KeySource, ListReader, Manifest, SnapshotError, encode_list};
 use crate::accounts::{
     Accounts, GROUP_ACCOUNTS, KeyStore, Pages, Subtree, View, Written, group_roots,
 };
 use crate::holds::{Holds, Page};
-use crate::references::{References, Run};
+use crate::references::{References, Run, RunDigest};
 use crate::{AllocationError, Redo, State, parallel};
 
-/// A load takes so many chunks at a time, or so great a part of all if that is more.
-const CHUNKS_A_SLICE: usize = 8;
+/// A load takes so many chunks for each core at a time, or so great a part of all if that is more.
+const CHUNKS_A_CORE: usize = 8;
 const MOST_SLICES: usize = 256;
 
 /// A manifest that was checked, and the chunks so far. A bad chunk costs nothing but itself.
@@ -36,11 +38,25 @@ pub struct Restore {
     checks_accounts: bool,
     key_store: Option<Arc<KeyStore>>,
     keys_fit_memory: bool,
+    earlier: Option<Remains>,
 }
 
-enum Decoded {
-    Accounts(Pages),
+/// What a later state of the chain can use of one that is given up: its recent references.
+#[derive(Debug)]
+pub struct Remains(References);
+
+impl From<State> for Remains {
+    fn from(state: State) -> Self {
+        Self(state.references)
+    }
+}
+
+/// A chunk that any core has read and checked.
+pub(super) enum Decoded {
+    /// With the roots of its groups, unless checks are deferred.
+    Accounts(Pages, Option<Levels>),
     References(Vec<Run>),
+    Other(Vec<u8>),
 }
 
 impl Restore {
@@ -67,6 +83,7 @@ impl Restore {
             checks_accounts: true,
             key_store: None,
             keys_fit_memory: true,
+            earlier: None,
         })
     }
 
@@ -81,6 +98,28 @@ impl Restore {
     /// If the memory has no room for all long keys, none is read until it is used.
     pub fn deferring_checks(self) -> Self {
         Self { checks_accounts: false, ..self }
+    }
+
+    /// Fills each chunk whose references an `earlier` state has, and says which. That state need not be
+    /// right, since the manifest has the hash of each run.
+    pub fn reuse(&mut self, earlier: Remains) -> Vec<u32> {
+        let held = HashMap::<_, _>::from_iter(earlier.0.runs().map(|run| (run.digest, run)));
+        let chunks = (self.accounts.len() as u32..).zip(&mut self.references);
+        let fill = |(index, (runs, kept)): (u32, &mut (Range<usize>, Option<Vec<Run>>))| {
+            let own = |digest| held.get(digest).map(|&run| run.clone());
+            *kept = self.manifest.runs[runs.clone()].iter().map(own).collect();
+            kept.is_some().then_some(index)
+        };
+        let filled = chunks.filter(|(_, (_, kept))| kept.is_none()).filter_map(fill).collect();
+        self.earlier = Some(earlier);
+        filled
+    }
+
+    /// What a node stores for a chunk that it has [reused](Self::reuse). The runs that its store has
+    /// `held` are left empty.
+    pub fn reused_part(&self, index: u32, held: &HeldRuns) -> Vec<u8> {
+        let (_, runs) = &self.references[index as usize - self.accounts.len()];
+        encode_runs(runs.as_deref().expect("the chunk was filled"), held)
     }
 
     pub fn manifest(&self) -> &Manifest {
@@ -112,47 +151,94 @@ impl Restore {
         self.add_from(index, part, true)
     }
 
-    /// [`Self::add_stored`] of the next few chunks. All cores take those of references, and with deferred
-    /// checks those of accounts.
-    pub fn add_some_stored<E: From<SnapshotError>>(
+    /// [`Self::add_stored`] of the next few chunks, which all cores read and decode.
+    pub fn add_some_stored<E: From<SnapshotError> + Send>(
         &mut self,
-        read: impl Fn(u32) -> Result<Vec<u8>, E>,
+        read: impl Fn(u32) -> Result<Vec<u8>, E> + Sync,
     ) -> Result<(), E> {
-        let (accounts, references) = (self.accounts.len(), self.references.len());
-        let slice = self.missing().take(CHUNKS_A_SLICE.max((accounts + references) / MOST_SLICES));
-        let shared = if self.checks_accounts { accounts } else { 0 }..accounts + references;
-        let (shared, others): (Vec<_>, Vec<_>) =
-            slice.partition(|&at| shared.contains(&(at as usize)));
-        let mut failure = None;
-        let parts = shared.iter().map(|&at| {
-            (at, read(at).map_err(|it| _ = failure.get_or_insert(it)).unwrap_or_default())
-        });
-        let held: usize = self.manifest.runs.iter().map(|run| run.count as usize).sum();
-        let items = self.manifest.accounts as usize + held;
-        let decoded = parallel::map_as_they_come(items, parts, |(at, part)| self.decode(at, &part));
-        failure.map_or(Ok(()), Err)?;
-        for (at, decoded) in shared.into_iter().zip(decoded) {
-            match decoded? {
-                Decoded::Accounts(records) => self.accounts[at as usize].1 = Some(records),
-                Decoded::References(runs) => self.references[at as usize - accounts].1 = Some(runs),
-            }
+        let decode =
+            |index| Ok::<_, E>((index, self.decode(index, &read(index)?, self.key_source())?));
+        for decoded in
+            parallel::map_as_they_come(self.items(), self.next_slice().into_iter(), decode)
+        {
+            let (index, decoded) = decoded?;
+            self.keep(index, decoded)?;
         }
-        others.into_iter().try_for_each(|at| Ok(self.add_stored(at, &read(at)?)?))
+        Ok(())
     }
 
-    /// A stored chunk of references, or one of accounts, which it does not hash.
-    fn decode(&self, index: u32, part: &[u8]) -> Result<Decoded, SnapshotError> {
-        let decoded = if let Some((subtree, _)) = self.accounts.get(index as usize) {
-            let source = self.key_source();
-            let mut records = Pages::decode(ListReader::new(part, source)?)?;
-            records.store_keys(source.map(|(store, _)| store));
-            (records.len() as usize == subtree.accounts.len()).then_some(Decoded::Accounts(records))
+    /// How many accounts and references the state has.
+    pub(super) fn items(&self) -> usize {
+        let references: usize = self.manifest.runs.iter().map(|run| run.count as usize).sum();
+        self.manifest.accounts as usize + references
+    }
+
+    /// The chunks that a load takes next.
+    pub(super) fn next_slice(&self) -> Vec<u32> {
+        let share = (self.accounts.len() + self.references.len()) / MOST_SLICES;
+        self.missing().take(share.max(CHUNKS_A_CORE * parallel::cores_for(self.items()))).collect()
+    }
+
+    /// The numbers of the accounts in a chunk, if it is one of accounts.
+    pub(super) fn accounts_of(&self, index: u32) -> Option<Range<u32>> {
+        self.accounts.get(index as usize).map(|(subtree, _)| subtree.accounts.clone())
+    }
+
+    /// The same for runs of references.
+    pub(super) fn runs_of(&self, index: u32) -> Option<&[RunDigest]> {
+        let (runs, _) = self.references.get((index as usize).checked_sub(self.accounts.len())?)?;
+        Some(&self.manifest.runs[runs.clone()])
+    }
+
+    fn decode(
+        &self,
+        index: u32,
+        part: &[u8],
+        keys: KeySource<'_>,
+    ) -> Result<Decoded, SnapshotError> {
+        if self.accounts_of(index).is_some() {
+            self.checked(index, Pages::decode(ListReader::new(part, keys)?)?)
+        } else if let Some(digests) = self.runs_of(index) {
+            let runs = Run::checked(digests, &decode::<Vec<_>>(part)?);
+            runs.map(Decoded::References).ok_or(SnapshotError::Chunk(index))
         } else {
-            let (range, _) = &self.references[index as usize - self.accounts.len()];
-            let lists: Vec<_> = decode(part)?;
-            Run::checked(&self.manifest.runs[range.clone()], &lists).map(Decoded::References)
-        };
-        decoded.ok_or(SnapshotError::Chunk(index))
+            Ok(Decoded::Other(part.to_vec()))
+        }
+    }
+
+    pub(super) fn keep(&mut self, index: u32, decoded: Decoded) -> Result<(), SnapshotError> {
+        match decoded {
+            Decoded::Accounts(records, levels) => {
+                let (subtree, kept) = &mut self.accounts[index as usize];
+                *kept = Some(records);
+                if let Some(levels) = levels {
+                    self.tree.resize(self.manifest.accounts.div_ceil(GROUP_ACCOUNTS) as usize);
+                    subtree.copy_into(&mut self.tree, &levels);
+                }
+            }
+            Decoded::References(runs) => {
+                self.references[index as usize - self.accounts.len()].1 = Some(runs);
+            }
+            Decoded::Other(part) => self.add_other(index, &part)?,
+        }
+        Ok(())
+    }
+
+    /// `records` as the chunk of accounts with this index, with their long keys in their lasting place.
+    pub(super) fn checked(&self, index: u32, mut records: Pages) -> Result<Decoded, SnapshotError> {
+        let (Subtree { accounts, .. }, _) = &self.accounts[index as usize];
+        let is_whole = records.len() as usize == accounts.len();
+        let levels = (is_whole && self.checks_accounts).then(|| {
+            Levels::new(group_roots(
+                self.manifest.key_widths.leaves(accounts.start, records.iter()),
+            ))
+        });
+        let root = self.manifest.subtrees[index as usize];
+        if !is_whole || levels.as_ref().is_some_and(|it| it.root() != root) {
+            return Err(SnapshotError::Chunk(index));
+        }
+        records.store_keys(self.key_store.as_deref());
+        Ok(Decoded::Accounts(records, levels))
     }
 
     /// What a node stores for the `chunk` that it has just [added](Self::add).
@@ -170,16 +256,20 @@ impl Restore {
     }
 
     fn add_from(&mut self, index: u32, chunk: &[u8], is_own: bool) -> Result<(), SnapshotError> {
-        let first_references = self.accounts.len();
-        let first_keys = first_references + self.references.len();
+        let is_shared = (index as usize) < self.accounts.len() + self.references.len();
+        if is_shared && !self.missing().any(|missing| missing == index) {
+            return Ok(());
+        }
+        let decoded = self.decode(index, chunk, self.key_source().filter(|_| is_own))?;
+        self.keep(index, decoded)
+    }
+
+    /// Takes a chunk of used keys, of holds or of registers.
+    fn add_other(&mut self, index: u32, chunk: &[u8]) -> Result<(), SnapshotError> {
+        let first_keys = self.accounts.len() + self.references.len();
         let first_holds = first_keys + self.keys.len();
         let first_registers = first_holds + self.holds.len();
         let is_right = match index as usize {
-            at if at < first_references => self.add_accounts(
-                at,
-                Pages::decode(ListReader::new(chunk, self.key_source().filter(|_| is_own))?)?,
-            ),
-            at if at < first_keys => self.add_references(at - first_references, decode(chunk)?),
             at if at < first_holds => self.add_keys(at - first_keys, chunk)?,
             at if at < first_registers => self.add_holds(at - first_holds, chunk),
             at if at < first_registers + self.registers.len() => {
@@ -224,6 +314,7 @@ impl Restore {
             holds,
             registers: rows,
             key_store,
+            earlier,
             ..
         } = self;
         let Manifest {
@@ -247,7 +338,10 @@ impl Restore {
             return Err(AllocationError::NotOfGenesis.into());
         }
         let runs = references.into_iter().filter_map(|(_, runs)| runs).flatten().collect();
-        let references = References::new(released, runs);
+        let references = match earlier {
+            Some(Remains(earlier)) => earlier.moved_on(released, runs),
+            None => References::new(released, runs),
+        };
         let holds = Holds::new(holds.into_iter().flatten().flatten().collect());
         let registers = registers.map(|it| it.assemble(rows.into_iter().flatten().flatten()));
         Ok(State::assemble(
@@ -258,33 +352,6 @@ impl Restore {
             governance,
             clock,
         ))
-    }
-
-    /// Keeps a chunk of accounts if it is right, and says whether it is. `at` counts only such chunks.
-    pub(super) fn add_accounts(&mut self, at: usize, mut records: Pages) -> bool {
-        let (subtree, kept @ None) = &mut self.accounts[at] else { return true };
-        if records.len() as usize != subtree.accounts.len() {
-            return false;
-        }
-        let is_right = !self.checks_accounts || {
-            self.tree.resize(self.manifest.accounts.div_ceil(GROUP_ACCOUNTS) as usize);
-            // A bad chunk leaves wrong nodes only where the right one will write.
-            let leaves = self.manifest.key_widths.leaves(subtree.accounts.start, records.iter());
-            self.tree.level_mut(0)[subtree.groups()].copy_from_slice(&group_roots(leaves));
-            self.tree.rehash(subtree.groups(), 0..subtree.level());
-            subtree.root_in(&self.tree) == self.manifest.subtrees[at]
-        };
-        if is_right {
-            records.store_keys(self.key_store.as_deref());
-            *kept = Some(records);
-        }
-        is_right
-    }
-
-    pub(super) fn add_references(&mut self, at: usize, lists: Vec<Vec<LogKey>>) -> bool {
-        let (range, kept @ None) = &mut self.references[at] else { return true };
-        *kept = Run::checked(&self.manifest.runs[range.clone()], &lists);
-        kept.is_some()
     }
 
     fn add_holds(&mut self, at: usize, chunk: &[u8]) -> bool {

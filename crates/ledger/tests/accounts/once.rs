@@ -86,11 +86,13 @@ fn draw(bank: &Bank, rng: &mut StdRng) -> Transfer {
 
 /// The tip's state, from the snapshot at `height` and an increment.
 pub fn rebuild(bank: &Bank, height: Height, base: &[Vec<u8>]) -> State {
-    let mut parts = bank.state.freeze().into_increment(height).map(Result::unwrap);
-    let (old, own) = (decode(&base[0]).unwrap(), decode(&parts.next().unwrap()).unwrap());
+    let parts = Vec::from_iter(bank.state.freeze().into_increment(height).map(Result::unwrap));
+    let (old, own) = (decode(&base[0]).unwrap(), decode(&parts[0]).unwrap());
     let mut rebuild = Rebuild::new(&bank.genesis, old, own, bank.tip().unwrap()).unwrap();
-    let read = |chunk| Ok::<_, SnapshotError>(base[1 + chunk as usize].clone());
-    parts.for_each(|part| rebuild.add(&part, read).unwrap());
+    let read = |of: &[Vec<u8>], chunk: u32| Ok::<_, SnapshotError>(of[1 + chunk as usize].clone());
+    while !rebuild.is_complete() {
+        rebuild.add_some(|at| read(&parts, at), |at| read(base, at)).unwrap();
+    }
     rebuild.into_redo().unwrap().finish(bank.tip()).unwrap()
 }
 

@@ -12,6 +12,7 @@ use keyturn_store::ChainStore;
 
 use super::inbox::{Command, Inbox};
 use super::post::Post;
+use super::start_times::StartTimes;
 use super::workers::take_all;
 use crate::{Home, clock};
 
@@ -32,7 +33,9 @@ impl ExecutorShell {
         inbox: &Inbox,
     ) -> Result<()> {
         let (mut patience, mut is_loading) = (Duration::ZERO, true);
+        let mut start = Some(StartTimes::new());
         while let Some(queued) = take_all(queue, patience) {
+            start.iter_mut().for_each(|it| it.begin_turn(executor.start_step()));
             let bytes = queued.iter().map(|(_, bytes)| bytes).sum();
             // The answers to what it asks in this turn need the room.
             self.post.backlog_bytes.fetch_sub(bytes, Relaxed);
@@ -44,6 +47,7 @@ impl ExecutorShell {
                 return Err(stop.into());
             }
             self.tell_committees(inbox)?;
+            start.take_if(|it| it.end_turn(executor.start_step()));
             if is_loading && !executor.is_reading_disk() {
                 is_loading = false;
                 inbox.push(Command::Loaded);

@@ -12,6 +12,7 @@ mod record;
 mod reload;
 mod remote_keys;
 mod serve;
+mod start_times;
 mod timeline;
 mod tuning;
 mod upkeep;
@@ -56,6 +57,7 @@ pub fn run(home: &Home) -> Result<()> {
 }
 
 fn start_and_run(home: &Home) -> Result<()> {
+    let began = Instant::now();
     let inherited = remote_keys::inherited_config();
     let is_heir = inherited.is_some();
     let config = Arc::new(inherited.map_or_else(|| home.config(), Ok)?);
@@ -179,6 +181,7 @@ fn start_and_run(home: &Home) -> Result<()> {
         genesis = %genesis.hash(),
         p2p = %config.p2p,
         api = %config.api,
+        opening_ms = began.elapsed().as_millis(),
         "starting"
     );
     if usage::is_wanted() {

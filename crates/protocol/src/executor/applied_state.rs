@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use keyturn_chain::{Body, Certificate, EpochCursor, Genesis, Header, Height, Verified, Witnesses};
-use keyturn_ledger::{Execution, Hashed, Mismatch, State, StateSize};
+use keyturn_ledger::{Execution, Hashed, Mismatch, Remains, State, StateSize};
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
-use super::loading::{LoadStep, Loading, Reach, damage_or_stop};
+use super::loading::{LoadStep, Loading, Reach, StartStep, damage_or_stop};
 use super::logging::Logging;
 use super::snapshots::{self, Snapshots};
 use super::{Applied, Chain, Committed, Failure, Output, Reached, Shared, Stop, Syncing};
@@ -32,8 +32,22 @@ pub(crate) struct AppliedState {
     stored: Range<Height>,
     /// The last height whose body was looked for on disk in vain.
     not_stored: Height,
-    /// The work of the last block, if that is mostly signatures or came without them.
-    pub long_block_work: Option<u64>,
+    pub last_block: BlockLoad,
+}
+
+/// What a block says of the chain's load.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct BlockLoad {
+    pub work: u64,
+    /// Whether it is mostly signatures, or came without them.
+    pub is_long: bool,
+}
+
+impl BlockLoad {
+    pub fn of(body: &Body) -> Self {
+        let is_long = matches!(body.witnesses, Witnesses::Pruned(_)) || body.is_mostly_signatures();
+        Self { work: snapshots::work(body), is_long }
+    }
 }
 
 impl AppliedState {
@@ -50,7 +64,7 @@ impl AppliedState {
             unsettled: Vec::new(),
             stored: Range::default(),
             not_stored: Height::GENESIS,
-            long_block_work: None,
+            last_block: BlockLoad::default(),
         }
     }
 
@@ -95,6 +109,18 @@ impl AppliedState {
         self.loading.as_ref()?.awaits_after()
     }
 
+    /// The height and the size of the state. For one that is being loaded and takes bodies by now, it is
+    /// the height that the disk leads to.
+    pub fn so_far(&self) -> Option<(Height, StateSize)> {
+        let shown = || self.state().map(|state| (state.height(), state.size()));
+        let loaded = self.loading.as_ref().and_then(Loading::so_far);
+        loaded.map(|(height, size)| (height.max(self.stored.end.back(1)), size)).or_else(shown)
+    }
+
+    pub fn start_step(&self) -> Option<StartStep> {
+        self.loading.as_ref().map(Loading::start_step)
+    }
+
     /// Whether the load need wait for no further body.
     pub fn has_loaded_enough(&self) -> bool {
         self.loading.as_ref().is_some_and(Loading::has_reached_its_end)
@@ -116,15 +142,15 @@ impl AppliedState {
         &mut self,
         chain: &mut Chain,
         height: Height,
-        body: Hashed,
+        hashed: Hashed,
         certificate: Option<Certificate>,
     ) -> Result<u64, Failure> {
         let header = chain.header(height)?;
-        chain.accept_body(&header, &body, certificate)?;
-        let (contents, body) = (body.contents(), body.body());
-        self.long_block_work = long_block_work(body);
+        chain.accept_body(&header, &hashed, certificate)?;
+        let (contents, body) = (hashed.contents(), hashed.body());
+        self.last_block = BlockLoad::of(body);
         let loading = self.loading.take().expect("a load awaits the body");
-        let step = loading.add_missed(chain, &mut self.snapshots, (&header, body));
+        let step = loading.add_missed(chain, &mut self.snapshots, (&header, &hashed));
         chain.put_body(&header, body, contents)?;
         self.go_on(chain, step)?;
         Ok(snapshots::work(body))
@@ -132,7 +158,8 @@ impl AppliedState {
 
     fn go_on(&mut self, chain: &mut Chain, step: Result<LoadStep, Stop>) -> Result<(), Stop> {
         let result = match step {
-            Ok(LoadStep::Going(loading)) => {
+            Ok(LoadStep::Going(mut loading)) => {
+                self.last_block = loading.last_block.take().unwrap_or(self.last_block);
                 self.loading = Some(loading);
                 Ok(())
             }
@@ -154,9 +181,10 @@ impl AppliedState {
     }
 
     /// Frees the state, to make room for another. [`Self::load`] brings it back.
-    pub fn unload(&mut self) {
-        (self.position, self.loading) = (None, None);
-        let _old = self.shared.write().take();
+    pub fn unload(&mut self) -> Option<Remains> {
+        self.position = None;
+        let (shown, loading) = (self.shared.write().take(), self.loading.take());
+        shown.map(|it| it.state.into()).or_else(|| loading?.give_up())
     }
 
     /// Takes a state that was checked against the chain, in place of any other.
@@ -300,7 +328,7 @@ impl AppliedState {
             position.push(hash);
         }
         self.logging.add(&execution.logged)?;
-        self.long_block_work = long_block_work(&execution.body);
+        self.last_block = BlockLoad::of(&execution.body);
         let mut shared = self.shared.write();
         let applied = shared.as_mut().expect("a block is applied to a state");
         applied.state.apply(execution);
@@ -332,9 +360,4 @@ impl AppliedState {
         self.unsettled.drain(..).map(Output::Committed).for_each(out);
         Ok(())
     }
-}
-
-fn long_block_work(body: &Body) -> Option<u64> {
-    let is_long = matches!(body.witnesses, Witnesses::Pruned(_)) || body.is_mostly_signatures();
-    is_long.then(|| snapshots::work(body))
 }

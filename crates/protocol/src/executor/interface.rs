@@ -180,13 +180,15 @@ pub enum Stop {
 /// Why evidence from a peer was not taken.
 #[derive(Debug)]
 pub(crate) enum Failure {
-    Lie(Box<dyn std::error::Error>),
+    Lie(Box<dyn std::error::Error + Send + Sync>),
     Stop(Stop),
 }
 
 impl Failure {
     /// Keeps apart what costs a peer its credit and what stops the node.
-    pub fn lie(result: Result<(), Self>) -> Result<Option<Box<dyn std::error::Error>>, Stop> {
+    pub fn lie(
+        result: Result<(), Self>,
+    ) -> Result<Option<Box<dyn std::error::Error + Send + Sync>>, Stop> {
         match result {
             Ok(()) => Ok(None),
             Err(Self::Lie(lie)) => Ok(Some(lie)),

@@ -7,17 +7,19 @@
 use std::io;
 use std::ops::RangeInclusive;
 
-use keyturn_chain::{Body, Genesis, Header, Height, LogEntry, decode};
-use keyturn_ledger::{Rebuild, Redo, Restore, SnapshotError, State, StateSize};
+use keyturn_chain::{Genesis, Header, Height, LogEntry, decode};
+use keyturn_ledger::{Hashed, Rebuild, Redo, Remains, Restore, SnapshotError, State, StateSize};
 
+use super::applied_state::BlockLoad;
 use super::logging::LogTip;
 use super::snapshots::{self, SinceFull, Snapshots};
 use super::{Chain, Failure, Stop};
 use crate::replica::FAR_BEHIND_BLOCKS;
 use keyturn_storage::Proofs;
 
-const CHUNKS_A_SLICE: usize = 8;
 const WORK_A_SLICE: u64 = 30_000;
+/// With 10,000 payments in its window, a start gives its peers a moment to show what it has missed.
+const IN_USE_BYTES: u64 = 200_000;
 
 pub(super) struct Loading {
     /// The height of the snapshot, or of the increment.
@@ -27,6 +29,18 @@ pub(super) struct Loading {
     stage: Stage,
     /// What the bodies have added to the log since the state was last proved.
     logged: Vec<LogEntry>,
+    /// The last stored one that was redone.
+    pub last_block: Option<BlockLoad>,
+}
+
+/// What a start spends its time on, until it has a state.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum StartStep {
+    Snapshot,
+    OwnBlocks,
+    Headers,
+    PeersSnapshot,
+    MissedBlocks,
 }
 
 /// Which bodies are redone.
@@ -51,6 +65,8 @@ enum Stage {
     Chunks(Box<Restore>),
     Increment(Box<Rebuild>, SinceFull),
     StoredBodies(Box<Redo>),
+    /// The chain is in use, so it has most likely gone on, but no peer has shown that yet.
+    Headers(Box<Redo>),
     /// With the blocks that it has set out to take. No body after those is waited for.
     MissedBodies(Box<Redo>, RangeInclusive<Height>),
 }
@@ -69,20 +85,50 @@ impl Loading {
             chain.storage.increment().filter(|&at| at > full && chain.can_hold_state(at));
         let (from, is_increment) = (increment.unwrap_or(full), increment.is_some());
         chain.storage.release_bodies(from);
-        Some(Self { from, is_increment, reach, stage: Stage::Manifest, logged: Vec::new() })
+        Some(Self { is_increment, ..Self::new(from, reach) })
+    }
+
+    fn new(from: Height, reach: Reach) -> Self {
+        let (stage, logged) = (Stage::Manifest, Vec::new());
+        Self { from, is_increment: false, reach, stage, logged, last_block: None }
     }
 
     /// Goes on from a peer's snapshot, which the disk now holds too.
     pub fn resume(chain: &Chain, state: State, reach: Reach) -> Result<LoadStep, Stop> {
-        let (from, stage, logged) = (state.height(), Stage::Manifest, Vec::new());
-        Self { from, is_increment: false, reach, stage, logged }
-            .go_on(Redo::new(state).into(), chain)
+        Self::new(state.height(), reach).go_on(Redo::new(state).into(), chain)
     }
 
-    /// The height and the size of the state so far, if it waits for a peer's body of the next height.
-    pub fn awaits_after(&self) -> Option<(Height, StateSize)> {
-        let Stage::MissedBodies(redo, _) = &self.stage else { return None };
+    pub fn start_step(&self) -> StartStep {
+        match self.stage {
+            Stage::Manifest | Stage::Chunks(_) | Stage::Increment(..) => StartStep::Snapshot,
+            Stage::StoredBodies(_) => StartStep::OwnBlocks,
+            Stage::Headers(_) => StartStep::Headers,
+            Stage::MissedBodies(..) => StartStep::MissedBlocks,
+        }
+    }
+
+    /// The height and the size of the state so far, once it takes bodies.
+    pub fn so_far(&self) -> Option<(Height, StateSize)> {
+        let (Stage::StoredBodies(redo) | Stage::Headers(redo) | Stage::MissedBodies(redo, _)) =
+            &self.stage
+        else {
+            return None;
+        };
         Some((redo.height(), redo.size()))
+    }
+
+    /// The same, if it waits for a peer's body of the next height.
+    pub fn awaits_after(&self) -> Option<(Height, StateSize)> {
+        self.so_far().filter(|_| !matches!(self.stage, Stage::StoredBodies(_)))
+    }
+
+    pub fn give_up(self) -> Option<Remains> {
+        let (Stage::StoredBodies(redo) | Stage::Headers(redo) | Stage::MissedBodies(redo, _)) =
+            self.stage
+        else {
+            return None;
+        };
+        Some((*redo).into())
     }
 
     /// Whether it has every block that it set out to take.
@@ -95,15 +141,15 @@ impl Loading {
         mut self,
         chain: &Chain,
         snapshots: &mut Snapshots,
-        (header, body): (&Header, &Body),
+        (header, body): (&Header, &Hashed),
     ) -> Result<LoadStep, Stop> {
         let Stage::MissedBodies(mut redo, mut lap) =
             std::mem::replace(&mut self.stage, Stage::Manifest)
         else {
             panic!("no body is awaited")
         };
-        self.logged.extend(redo.add(header.round, body));
-        let is_due = snapshots.count(snapshots::work(body), redo.size());
+        self.logged.extend(redo.add_hashed(header.round, body));
+        let is_due = snapshots.count(snapshots::work(body.body()), redo.size());
         if is_due && !snapshots.skip_if_increment(redo.size()) {
             return self.take_snapshot(redo, chain, snapshots);
         }
@@ -148,8 +194,9 @@ impl Loading {
         let from = self.from;
         // A load that starts again checks each chunk, and so finds a wrong one.
         let defers_checks = matches!(self.reach, Reach::Missed(_));
-        let part = |height, index| required(chain.storage.load_snapshot_part(height, index), index);
-        let own_part = |index| required(chain.storage.load_increment_part(from, index), index);
+        let storage = &*chain.storage;
+        let part = |height, index| required(storage.load_snapshot_part(height, index), index);
+        let own_part = |index| required(storage.load_increment_part(from, index), index);
         let keys = chain.storage.key_store();
         self.stage = match std::mem::replace(&mut self.stage, Stage::Manifest) {
             Stage::Manifest if self.is_increment => {
@@ -179,22 +226,23 @@ impl Loading {
                 restore.add_some_stored(|at| part(from, at + 1))?;
                 Stage::Chunks(restore)
             }
-            Stage::Increment(rebuild, since_full) if rebuild.next_chunk().is_none() => {
+            Stage::Increment(rebuild, since_full) if rebuild.is_complete() => {
                 let redo = rebuild.into_redo()?;
                 tracing::info!(height = from.0, base = since_full.base.0, "loaded a snapshot");
                 snapshots.resume(since_full);
                 return Ok(self.go_on(redo.into(), chain)?);
             }
             Stage::Increment(mut rebuild, since_full) => {
-                for _ in 0..CHUNKS_A_SLICE {
-                    let Some(at) = rebuild.next_chunk() else { break };
-                    let of_base = |at| part(since_full.base, at + 1);
-                    rebuild.add(&own_part(at + 2)?, of_base)?;
-                }
+                rebuild.add_some(|at| own_part(at + 2), |at| part(since_full.base, at + 1))?;
                 Stage::Increment(rebuild, since_full)
             }
             Stage::StoredBodies(redo) => return Ok(self.redo_stored(redo, chain, snapshots)?),
-            Stage::MissedBodies(redo, _) => return Ok(self.finish(redo, chain)?),
+            Stage::Headers(redo) if self.has_missed(redo.height(), chain) => {
+                return Ok(self.go_on(redo, chain)?);
+            }
+            Stage::Headers(redo) | Stage::MissedBodies(redo, _) => {
+                return Ok(self.finish(redo, chain)?);
+            }
         };
         Ok(LoadStep::Going(self))
     }
@@ -206,6 +254,10 @@ impl Loading {
             chain.storage.release_bodies(redo.height());
             let lap = redo.height().next()..=chain.height();
             Stage::MissedBodies(redo, lap)
+        } else if matches!(self.reach, Reach::Missed(_))
+            && redo.size().reference_bytes >= IN_USE_BYTES
+        {
+            Stage::Headers(redo)
         } else {
             return self.finish(redo, chain);
         };
@@ -236,7 +288,7 @@ impl Loading {
             match body.map_err(damage_or_stop) {
                 Ok(Some(body)) => {
                     self.logged.extend(redo.add(chain.header(height)?.round, &body));
-                    let work = snapshots::work(&body);
+                    let work = self.last_block.insert(BlockLoad::of(&body)).work;
                     if snapshots.count(work, redo.size()) {
                         return self.take_snapshot(redo, chain, snapshots);
                     }

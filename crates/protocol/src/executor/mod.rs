@@ -39,6 +39,7 @@ use keyturn_consensus::NextSeat;
 use keyturn_crypto::{Keyring, ProtocolVersion};
 use keyturn_governance::Reporter;
 use keyturn_ledger::{Batch, Mismatch, State};
+pub use loading::StartStep;
 use parking_lot::RwLock;
 pub use slice::{Slice, VerifiedSlice};
 use snapshots::BLOCK_WORK;
@@ -122,7 +123,13 @@ impl Executor {
 
     /// Whether it has yet to finish with what its disk holds, and with the bodies that a start missed.
     pub fn is_reading_disk(&self) -> bool {
-        self.applied_state.is_reading_disk()
+        self.applied_state.is_reading_disk() || self.fetcher.has_left_its_load()
+    }
+
+    /// What a start is at, while it has no state.
+    pub fn start_step(&self) -> Option<StartStep> {
+        let from_peers = self.applied_state.height().is_none().then_some(StartStep::PeersSnapshot);
+        self.applied_state.start_step().or(from_peers)
     }
 
     /// When [`Self::handle`] is next due, if no input comes first. It may be in the past.

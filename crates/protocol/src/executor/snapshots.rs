@@ -234,7 +234,7 @@ mod tests {
     #[test]
     fn heavy_traffic_spaces_snapshots_out_and_light_traffic_does_not() {
         let blocks_apart = |transfers: u64, bytes| {
-            let size = StateSize { bytes, long_key_bytes: 0 };
+            let size = StateSize { bytes, ..StateSize::default() };
             let mut snapshots = Snapshots::new(200_000);
             (1..).find(|_| snapshots.count(BLOCK_WORK + transfers, size)).unwrap()
         };

@@ -19,4 +19,5 @@ mod serving;
 mod signatures;
 mod skipping;
 mod thin_links;
+mod under_load;
 mod waste;

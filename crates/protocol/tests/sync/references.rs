@@ -33,7 +33,7 @@ static CHAIN: LazyLock<(Genesis, MemoryChain)> = LazyLock::new(|| {
 });
 
 /// A batch in which account 0 pays under these references.
-fn paying(network: &Network, numbers: &[u64]) -> Arc<Batch> {
+pub fn paying(network: &Network, numbers: &[u64]) -> Arc<Batch> {
     let [sender, receiver] = [0, 1].map(|number| AccountId::of(&account(number).keys()));
     let reference = |number: u64| Reference((1 << 100 | u128::from(number)).to_le_bytes());
     let bulk = |numbers: &[u64]| {

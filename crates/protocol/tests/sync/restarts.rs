@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use keyturn_chain::{Genesis, Height};
-use keyturn_ledger::{Redo, State};
+use keyturn_chain::{Genesis, Height, decode};
+use keyturn_ledger::{Manifest, Redo, State};
 use keyturn_protocol::Done;
 use keyturn_protocol::executor::Settings;
 use keyturn_protocol::sync::{Ask, Reply, Response};
@@ -54,7 +54,7 @@ fn the_missed_blocks_are_asked_for_before_the_disk_has_given_a_state() {
     });
     assert_eq!(bodies.min(), Some(Height(16)));
     node.catch_up_with(&network.node.disk);
-    assert_eq!(node.committed_heights(), (16..=30).collect::<Vec<_>>());
+    assert_eq!((node.tips.len(), node.committed.len()), (1, 0));
 }
 
 /// A node that has the headers up to `source`'s last before its disk has given a state.
@@ -105,7 +105,23 @@ fn a_start_that_is_far_behind_takes_a_newer_snapshot_and_otherwise_redoes_all() 
     assert_eq!((node.tips.len(), asks_for_parts(&node)), (1, false));
     let mut node = returning((&network.genesis, settings()), &disk, source, Some);
     node.catch_up_with(source);
-    assert_eq!(node.tips[0].height, Height(3));
+    assert_eq!((node.tips.len(), asks_for_parts(&node)), (1, true));
+}
+
+#[test]
+fn a_peer_that_gives_only_the_manifest_of_its_snapshot_costs_a_start_only_time() {
+    let (disk, network) = outage();
+    let (source, mut bare) = (&network.node.disk, network.node.disk.backup());
+    source.snapshots()[1..].iter().for_each(|&height| bare.remove_snapshot(height).unwrap());
+    let stingy = |it: Response| match &it.reply {
+        Reply::Part(part) if decode::<Manifest>(part).is_err() => None,
+        Reply::Bodies(_) => None,
+        _ => Some(it),
+    };
+    let mut node = returning((&network.genesis, settings()), &disk, source, stingy);
+    node.run_until(|node| node.disk.download().is_some());
+    node.link(&bare);
+    assert!(node.catch_up_with(source) < Duration::from_secs(15));
 }
 
 #[test]

@@ -534,7 +534,11 @@ impl ChainWriter for ChainStore {
     }
 
     fn downloaded_part(&self, index: u32) -> io::Result<Option<Vec<u8>>> {
-        self.0.download.lock().part(index)
+        self.0.download.lock().part(index, &self.0.snapshots)
+    }
+
+    fn held_runs(&self) -> keyturn_storage::HeldRuns {
+        self.0.snapshots.held_runs()
     }
 
     fn put_downloaded_part(&mut self, height: Height, index: u32, part: &[u8]) -> io::Result<()> {
@@ -544,7 +548,7 @@ impl ChainWriter for ChainStore {
             self.tidy_keys()?;
         }
         self.0.keys.sync_beyond(MAX_UNSYNCED_BYTES)?;
-        self.0.download.lock().put(height, index, part)
+        self.0.download.lock().put((height, index), part, &self.0.snapshots)
     }
 
     fn finish_download(&mut self, height: Height, parts: u32) -> io::Result<()> {

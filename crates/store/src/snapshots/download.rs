@@ -6,7 +6,7 @@ use std::io;
 use keyturn_chain::Height;
 use keyturn_storage::named_files;
 
-use super::{NAMING, Snapshots, frame_key};
+use super::{NAMING, Sharing, Snapshots, frame_key};
 use crate::durable;
 use crate::frame_file::{FrameFile, Frames};
 use crate::layout::Folder;
@@ -23,13 +23,15 @@ struct Begun {
     file: FrameFile,
     /// Of each part that this process has written or read, the files of keys that it names.
     parts: BTreeMap<u32, BTreeSet<u32>>,
+    /// From when this process has put the first part.
+    sharing: Option<Sharing>,
 }
 
 impl Begun {
     fn open(folder: &Folder, height: u64) -> io::Result<Self> {
         let path = folder.path(height);
         let file = FrameFile::open_with(&path, folder.preamble, true, Frames::Independent)?;
-        Ok(Self { height: Height(height), file, parts: BTreeMap::new() })
+        Ok(Self { height: Height(height), file, parts: BTreeMap::new(), sharing: None })
     }
 }
 
@@ -43,16 +45,24 @@ impl Download {
         self.begun.as_ref().map(|begun| begun.height)
     }
 
-    pub fn part(&mut self, index: u32) -> io::Result<Option<Vec<u8>>> {
-        let Some(Begun { file, parts, .. }) = &mut self.begun else { return Ok(None) };
+    pub fn part(&mut self, index: u32, snapshots: &Snapshots) -> io::Result<Option<Vec<u8>>> {
+        let Some(Begun { file, parts, sharing, .. }) = &mut self.begun else { return Ok(None) };
         let place = file.place(index.into()).or(file.place(NAMING + u64::from(index)));
-        let part: Option<Vec<u8>> = place.map(|place| place.value()).transpose()?;
-        parts.extend(part.as_ref().map(|part| (index, named_files(part))));
-        Ok(part)
+        let Some(place) = place else { return Ok(None) };
+        let part = snapshots.with_references(place.value()?)?;
+        // An earlier process may not have synced its runs.
+        sharing.as_mut().map(|it| it.take(index, &part)).transpose()?;
+        parts.insert(index, named_files(&part));
+        Ok(Some(part))
     }
 
     /// One of another height has been [discarded](Self::discard).
-    pub fn put(&mut self, height: Height, index: u32, part: &[u8]) -> io::Result<()> {
+    pub fn put(
+        &mut self,
+        (height, index): (Height, u32),
+        part: &[u8],
+        snapshots: &Snapshots,
+    ) -> io::Result<()> {
         let begun = match &mut self.begun {
             Some(begun) => begun,
             none => {
@@ -60,6 +70,11 @@ impl Download {
                 none.insert(Begun::open(&self.folder, height.0)?)
             }
         };
+        if index == 0 {
+            begun.sharing = snapshots.recent.clone().map(Sharing::new);
+        }
+        let names = begun.sharing.as_mut().map(|it| it.take(index, part)).transpose()?.flatten();
+        let part = names.as_deref().unwrap_or(part);
         let key_files = named_files(part);
         begun.file.append(frame_key(index, &key_files), part)?;
         begun.parts.insert(index, key_files);
@@ -74,7 +89,9 @@ impl Download {
     ) -> io::Result<()> {
         let is_whole =
             |it: &&mut Begun| it.height == height && it.parts.keys().copied().eq(0..count);
-        if let Some(Begun { file, parts, .. }) = self.begun.as_mut().filter(is_whole) {
+        if let Some(Begun { file, parts, sharing, .. }) = self.begun.as_mut().filter(is_whole)
+            && sharing.as_ref().map_or(Ok(true), Sharing::sync)?
+        {
             let key_files = parts.values().flatten().copied().collect();
             file.drop_torn_tail()?;
             snapshots.publish(height, (file, &self.folder.path(height.0)), &key_files)?;

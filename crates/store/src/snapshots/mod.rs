@@ -169,6 +169,10 @@ impl Snapshots {
         read
     }
 
+    pub fn held_runs(&self) -> HeldRuns {
+        self.recent.as_ref().map(|recent| recent.held()).unwrap_or_default()
+    }
+
     fn with_references(&self, part: Vec<u8>) -> io::Result<Vec<u8>> {
         match &self.recent {
             Some(recent) => recent.expand(part),
@@ -355,7 +359,7 @@ pub(crate) struct SnapshotWriter {
 
 impl SnapshotDraft for SnapshotWriter {
     fn held_runs(&self) -> HeldRuns {
-        self.snapshots.recent.as_ref().map(|recent| recent.held()).unwrap_or_default()
+        self.snapshots.held_runs()
     }
 
     fn append(&mut self, part: &[u8]) -> io::Result<()> {

@@ -156,8 +156,9 @@ impl Sharing {
 
     /// Makes the runs durable, and says whether all that the parts name are there.
     pub fn sync(&self) -> io::Result<bool> {
-        self.recent.files.sync()?;
+        // With the lock, a download and a draft that end together each wait for the other's files.
         let intact = self.recent.intact.lock();
+        self.recent.files.sync()?;
         Ok(self.named.iter().all(|run| intact.get(&address(run).1) == Some(run)))
     }
 }
@@ -175,8 +176,8 @@ mod tests {
     use keyturn_storage::SnapshotDraft;
 
     use super::*;
-    use crate::layout::{RECENT_REFERENCES, SNAPSHOTS};
-    use crate::snapshots::Snapshots;
+    use crate::layout::{DOWNLOAD, RECENT_REFERENCES, SNAPSHOTS};
+    use crate::snapshots::{Download, Snapshots};
 
     const WINDOW_BLOCKS: u64 = 100;
     const PAYMENTS: u64 = 20;
@@ -254,6 +255,30 @@ mod tests {
         }
         assert!(bytes(data.path(), SNAPSHOTS) < window_bytes);
         assert_eq!(files(data.path(), RECENT_REFERENCES).len(), 3, "the heights from 128 on");
+    }
+
+    #[test]
+    fn a_download_shares_its_runs_also_across_a_restart() {
+        let (data, states) = (tempfile::tempdir().unwrap(), states(ProtocolVersion::V7));
+        let download =
+            || Download::open(Folder::new(data.path(), Hash([7; 32]), DOWNLOAD)).unwrap();
+        let (height, mut snapshots) = (states[1].height(), open(data.path(), 0));
+        write(&snapshots, &states[0]);
+        let before = bytes(data.path(), RECENT_REFERENCES);
+        let parts = states[1].freeze().into_stored_parts(snapshots.held_runs());
+        let (parts, mut first) = (Vec::from_iter(parts.map(Result::unwrap)), download());
+        (0..).zip(&parts).for_each(|(at, part)| first.put((height, at), part, &snapshots).unwrap());
+
+        snapshots = open(data.path(), 0);
+        let mut second = download();
+        second.put((height, 0), &parts[0], &snapshots).unwrap();
+        for (at, part) in (0..).zip(states[1].freeze().into_parts()).skip(1) {
+            assert_eq!(second.part(at, &snapshots).unwrap(), Some(part));
+        }
+        second.finish((height, parts.len() as u32), &snapshots).unwrap();
+        assert!(gives(&open(data.path(), 0), &states[1]));
+        assert!(bytes(data.path(), RECENT_REFERENCES) < before + before / 8);
+        assert!(bytes(data.path(), SNAPSHOTS) < before);
     }
 
     #[test]

@@ -29,6 +29,8 @@ const PAUSE: Duration = Duration::from_millis(20);
 const MAX_DELAY: Duration = Duration::from_secs(45);
 /// See [`Pace`].
 const LONG_BYTES: usize = 1 << 20;
+/// A block of about [`LONG_BYTES`] without long signatures.
+const HEAVY_WORK: u64 = 8000;
 const BLOCKS_A_BODY: usize = 4;
 const BYTES_A_BLOCK: RangeInclusive<usize> = 512 << 10..=3 << 19;
 /// With no block for this long, it waits for none.
@@ -49,10 +51,12 @@ pub(super) struct Backfill {
     unsigned_since: Option<Duration>,
     /// Whether it lacks only the signatures of the newest of those.
     is_refill: bool,
+    /// Whether the chain's last block had many transfers.
+    is_under_load: bool,
     pace: Pace,
 }
 
-/// When a voter stores the signatures of a long body: just after a block, when consensus needs the
+/// When a voter stores a long body, or its signatures: just after a block, when consensus needs the
 /// executor least, and once in four blocks, within bounds on the bytes. A whole wave of validators does this at
 /// once, while the next wave is down (journal/lean-bodies.md).
 #[derive(Default)]
@@ -65,7 +69,7 @@ struct Pace {
 }
 
 impl Pace {
-    /// Returns whether `height` is new. Its block `is_busy` if that has long signatures too.
+    /// Returns whether `height` is new. Its block `is_busy` if that is long too.
     fn note(&mut self, height: Height, is_busy: bool, now: Duration) -> bool {
         let is_new = std::mem::replace(&mut self.height, height) < height;
         if is_new {
@@ -109,6 +113,7 @@ impl Backfill {
             wants_signatures,
             unsigned_since: None,
             is_refill,
+            is_under_load: false,
             pace,
         }
     }
@@ -141,7 +146,8 @@ impl Backfill {
     ) -> Result<(), Stop> {
         let is_overdue = self.unsigned_since.is_some_and(|since| peers.now() >= since + MAX_DELAY);
         self.wants_signatures = purpose != Purpose::Hurrying || is_overdue;
-        let is_busy = applied_state.long_block_work.is_some();
+        self.is_under_load = applied_state.last_block.work >= HEAVY_WORK;
+        let is_busy = applied_state.last_block.is_long || self.is_under_load;
         let is_after_a_block = self.pace.note(chain.height(), is_busy, peers.now());
         // What is found damaged is missing again, so this is never done for good.
         self.has_accounts = chain.storage.snapshots().contains(&Height::GENESIS);
@@ -195,7 +201,7 @@ impl Backfill {
     }
 
     fn is_paced(&self, purpose: Purpose) -> bool {
-        self.is_refill && purpose != Purpose::Following
+        (self.is_refill || self.is_under_load) && purpose != Purpose::Following
     }
 
     /// Verifies and stores a slice of bodies, and says whether there was any.

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use keyturn_chain::{Height, decode};
-use keyturn_ledger::{Restore, State};
+use keyturn_ledger::{Remains, Restore, State};
 
 use super::peers::{Peers, Worth};
 use crate::executor::{AppliedState, Chain, Failure, Stop};
@@ -39,6 +39,8 @@ pub(super) struct Fetching {
     restore: Option<Restore>,
     /// The chunks that the disk may have of an earlier try, and that are yet to be looked for there.
     stored: Range<u32>,
+    /// Those that the node's own state has given, and that the disk has yet to get.
+    reused: Vec<u32>,
     progress_at: Duration,
 }
 
@@ -48,6 +50,15 @@ impl Snapshot {
     /// Whether a manifest has been verified, and its chunks are coming.
     pub fn is_restoring(&self) -> bool {
         matches!(self, Self::Fetching(fetching) if fetching.restore.is_some())
+    }
+
+    /// Takes what it can from the state that has made room for it.
+    pub fn reuse(&mut self, earlier: Remains) {
+        if let Self::Fetching(fetching) = self
+            && let Some(restore) = &mut fetching.restore
+        {
+            fetching.reused = restore.reuse(earlier);
+        }
     }
 
     /// Works toward a snapshot from the height `wanted` on. One that is under way goes on for as long as
@@ -75,6 +86,7 @@ impl Snapshot {
                         height,
                         restore: None,
                         stored: 0..0,
+                        reused: Vec::new(),
                         progress_at: now,
                     }))
                 });
@@ -112,6 +124,7 @@ impl Snapshot {
                 let restore = Restore::new(&applied_state.genesis, decode(part)?, header.as_ref())?;
                 let chunks = restore.manifest().chunks();
                 tracing::info!(height = height.0, chunks, "fetching a snapshot");
+                fetching.reused.clear();
                 fetching.stored =
                     if chain.storage.download() == Some(height) { 0..chunks } else { 0..0 };
                 fetching.restore = Some(restore.keeping_keys_in(chain.storage.key_store()));
@@ -137,6 +150,11 @@ impl Snapshot {
         let Some(restore) = fetching.restore.take_if(|it| it.is_complete()) else {
             return Ok(None);
         };
+        let held = chain.storage.held_runs();
+        for &chunk in &fetching.reused {
+            let part = restore.reused_part(chunk, &held);
+            chain.storage.put_downloaded_part(fetching.height, chunk + 1, &part)?;
+        }
         *self = Self::Resting { until: now + REST };
         let parts = 1 + restore.manifest().chunks();
         let refused = |error: &_| tracing::error!("a verified snapshot is not usable: {error}");

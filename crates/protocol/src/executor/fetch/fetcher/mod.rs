@@ -31,6 +31,8 @@ const BODIES_WITH_HEADERS: u8 = 4;
 const REQUESTS_WHILE_LOADING: usize = 4;
 /// A follower that is further behind than this takes lean bodies first, as a validator always does.
 const NEAR_BLOCKS: u64 = 16;
+/// A link to a far peer and its first answer take four round trips.
+const HEADERS_PATIENCE: Duration = Duration::from_millis(500);
 const LOG_EVERY: Duration = Duration::from_secs(5);
 
 pub(crate) struct Fetcher {
@@ -54,7 +56,21 @@ pub(crate) struct Fetcher {
     is_held_by_damage: bool,
     /// How far back the headers went when the disk last had no state to give.
     load_tried_from: Option<Height>,
+    detour: Detour,
+    /// Until when a start waits for a peer to show what it has missed.
+    awaits_headers_until: Option<Duration>,
     logged_at: Duration,
+}
+
+/// A start may leave its load for a peer's snapshot. It does so once, or a peer that gives only the
+/// manifest could keep it from ever ending one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Detour {
+    Open,
+    /// Peers offer one, so few bodies are asked for until this time.
+    Offered(Duration),
+    Taken,
+    Over,
 }
 
 impl Fetcher {
@@ -80,12 +96,20 @@ impl Fetcher {
             waiting: None,
             is_held_by_damage: false,
             load_tried_from: None,
+            detour: Detour::Open,
+            awaits_headers_until: None,
             logged_at: Duration::ZERO,
         })
     }
 
     pub fn begin(&mut self, now: Now) {
         self.peers.begin(now.monotonic, now.wall_ms ^ self.salt);
+        self.awaits_headers_until.get_or_insert(now.monotonic + HEADERS_PATIENCE);
+    }
+
+    /// Whether a start has left its load for a peer's snapshot, which is still coming.
+    pub fn has_left_its_load(&self) -> bool {
+        self.detour == Detour::Taken
     }
 
     pub fn peer_at(&mut self, peer: Peer, height: Height) {
@@ -121,6 +145,7 @@ impl Fetcher {
     ) -> Result<(), Stop> {
         self.peers.expire();
         self.past.collect(chain, &mut self.peers)?;
+        self.make_room(chain, applied_state);
         // Peers work on these while this thread does.
         self.plan(chain, applied_state, out);
         let before = (chain.height(), applied_state.base());
@@ -181,7 +206,7 @@ impl Fetcher {
         let with_headers = match applied_state.height() == Some(chain.height()) {
             true if self.last_to_fetch.is_some() => 0,
             true if self.purpose(chain) != Purpose::Following
-                && applied_state.long_block_work.is_some() =>
+                && applied_state.last_block.is_long =>
             {
                 0
             }
@@ -196,9 +221,10 @@ impl Fetcher {
         if applied_state.awaits_mending {
             // A snapshot that is left half fetched would keep the load from beginning again.
             self.snapshot = Snapshot::IDLE;
-        } else if !applied_state.is_reading_disk() {
-            let next = applied_state.height().map_or(Height::GENESIS, Height::next);
-            let lowest = match self.is_stuck(chain, applied_state) {
+        } else if !applied_state.is_reading_disk() || self.may_leave_its_load(applied_state) {
+            let next = applied_state.so_far().map_or(Height::GENESIS, |(height, _)| height.next());
+            let is_stuck = !applied_state.is_reading_disk() && self.is_stuck(chain, applied_state);
+            let lowest = match is_stuck {
                 true => Some(next),
                 false => self.worthwhile_snapshot(chain, applied_state),
             };
@@ -208,8 +234,9 @@ impl Fetcher {
         if let Some(first) = applied_state.next_to_fetch() {
             let last = self.last_to_fetch.map_or(chain.height(), |last| last.min(chain.height()));
             let heights = (first.0..=last.0).map(Height);
-            let window =
-                if applied_state.is_loading() { REQUESTS_WHILE_LOADING } else { usize::MAX };
+            let is_early =
+                applied_state.is_loading() || self.expects_snapshot(chain, applied_state);
+            let window = if is_early { REQUESTS_WHILE_LOADING } else { usize::MAX };
             let copies = self.choose_copies(chain, applied_state, first..last.next());
             self.bodies.plan(&mut self.peers, heights, copies, window);
         }

@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use keyturn_chain::{Certificate, Height};
+use keyturn_crypto::ProtocolVersion;
 use keyturn_ledger::Hashed;
 use keyturn_storage::Proofs;
 
-use super::Fetcher;
+use super::{Detour, Fetcher};
+use crate::executor::applied_state::BlockLoad;
 use crate::executor::fetch::fetched::Offered;
 use crate::executor::fetch::snapshot;
-use crate::executor::{AppliedState, BLOCK_WORK, Chain, Failure, Stop};
+use crate::executor::{AppliedState, BLOCK_WORK, Chain, Failure, StartStep, Stop};
 use crate::sync::Ask;
 
 /// The work that is replayed between two looks at the executor's inputs.
@@ -23,24 +25,38 @@ const BODY_BYTES_A_WORK: u64 = 256;
 const STUCK: Duration = Duration::from_secs(2);
 
 impl Fetcher {
-    /// Takes the state of a finished snapshot. Two states might not fit in memory, so one that is
-    /// far behind is freed while the other comes, and loaded again if that fails.
+    /// Two states might not fit in memory, so one that is far behind is freed while the other comes, and
+    /// loaded again if that fails.
+    pub(super) fn make_room(&mut self, chain: &Chain, applied_state: &mut AppliedState) {
+        if self.snapshot.is_restoring()
+            && applied_state.so_far().is_some()
+            && self.worthwhile_snapshot(chain, applied_state).is_some()
+        {
+            if self.may_leave_its_load(applied_state) {
+                self.detour = Detour::Taken;
+            }
+            applied_state.unload().into_iter().for_each(|it| self.snapshot.reuse(it));
+            self.load_tried_from = None;
+        }
+    }
+
+    /// Takes the state of a finished snapshot, or loads one if there is none.
     pub(super) fn exchange_state(
         &mut self,
         chain: &mut Chain,
         applied_state: &mut AppliedState,
     ) -> Result<(), Stop> {
-        if let Some(state) = self.snapshot.finish(chain, self.peers.now())? {
+        let restored = self.snapshot.finish(chain, self.peers.now())?;
+        let has_left = self.detour == Detour::Taken && !self.snapshot.is_restoring();
+        if has_left || applied_state.height().is_some() {
+            self.detour = Detour::Over;
+        }
+        if let Some(state) = restored {
             tracing::info!(height = state.height().0, "restored the state from a snapshot");
             applied_state.install(chain, state)?;
             self.backfill.reset();
         } else if self.snapshot.is_restoring() {
-            if applied_state.height().is_some()
-                && self.worthwhile_snapshot(chain, applied_state).is_some()
-            {
-                applied_state.unload();
-                self.load_tried_from = None;
-            }
+            return Ok(());
         } else if applied_state.awaits_mending {
             if chain.storage.damage().is_none() {
                 applied_state.load(chain);
@@ -54,6 +70,29 @@ impl Fetcher {
         Ok(())
     }
 
+    pub(super) fn may_leave_its_load(&self, applied_state: &AppliedState) -> bool {
+        matches!(self.detour, Detour::Open | Detour::Offered(_))
+            && applied_state.start_step().is_some_and(|step| step != StartStep::Snapshot)
+    }
+
+    /// Whether peers offer a snapshot that is worth more than the bodies before it.
+    fn is_snapshot_offered(&self, chain: &Chain, applied_state: &AppliedState) -> bool {
+        let lowest = self.worthwhile_snapshot(chain, applied_state);
+        lowest.is_some_and(|lowest| snapshot::choose(chain, &self.peers, lowest).is_some())
+    }
+
+    /// Whether the load is about to be left. Bodies would only take the link from the snapshot.
+    pub(super) fn expects_snapshot(&mut self, chain: &Chain, applied_state: &AppliedState) -> bool {
+        let now = self.peers.now();
+        if self.detour == Detour::Open
+            && self.may_leave_its_load(applied_state)
+            && self.is_snapshot_offered(chain, applied_state)
+        {
+            self.detour = Detour::Offered(now + STUCK);
+        }
+        matches!(self.detour, Detour::Offered(until) if now < until)
+    }
+
     /// Does a slice of the load or the replay, and says whether more can be done at once.
     pub(super) fn advance_state(
         &mut self,
@@ -65,6 +104,8 @@ impl Fetcher {
             applied_state.load_some(chain).map(|()| true)
         } else if self.is_held_by_damage {
             Ok(false)
+        } else if applied_state.start_step() == Some(StartStep::Headers) {
+            self.await_headers(chain, applied_state)
         } else if applied_state.awaits_after().is_some() {
             self.load_missed(chain, applied_state)
         } else {
@@ -88,16 +129,17 @@ impl Fetcher {
         applied_state: &AppliedState,
     ) -> Option<Height> {
         let by_length = BLOCK_WORK + self.bodies.usual_bytes() as u64 / BODY_BYTES_A_WORK;
-        let block_work = applied_state
-            .long_block_work
-            .filter(|_| super::has_lean_bodies(chain))
-            .unwrap_or(by_length);
-        let shown = || applied_state.state().map(|state| (state.height(), state.size()));
-        let Some((height, size)) = applied_state.awaits_after().or_else(shown) else {
-            return Some(Height::GENESIS);
+        let block_work = match applied_state.last_block {
+            BlockLoad { work, is_long: true } if super::has_lean_bodies(chain) => work,
+            // No transfer takes under half of the usual bytes. A start has no other measure at first.
+            BlockLoad { work, .. } => by_length.max(work / 2),
         };
+        let Some((height, size)) = applied_state.so_far() else { return Some(Height::GENESIS) };
+        // The node has most of the references. Up to version 6 it must still write them all again.
+        let is_shared = chain.schedule().committee_at(chain.height()).version > ProtocolVersion::V6;
+        let bytes = size.bytes - if is_shared { size.reference_bytes } else { 0 };
         let saved = SAVED_INTERVALS.saturating_mul(applied_state.snapshots.least_work);
-        let blocks = (size.bytes / BODY_BYTES_A_WORK).saturating_add(saved) / block_work;
+        let blocks = (bytes / BODY_BYTES_A_WORK).saturating_add(saved) / block_work;
         (chain.height().since(height) > blocks).then(|| height.next() + blocks)
     }
 
@@ -118,8 +160,22 @@ impl Fetcher {
         now >= since + STUCK
     }
 
+    /// Redoing the missed blocks is far quicker than replaying them, but only a load can.
+    fn await_headers(
+        &mut self,
+        chain: &mut Chain,
+        applied_state: &mut AppliedState,
+    ) -> Result<bool, Stop> {
+        let is_behind = applied_state.base() < Some(chain.height());
+        match self.awaits_headers_until.filter(|until| !is_behind && self.peers.now() < *until) {
+            Some(until) => self.peers.wake_by(until),
+            None => return applied_state.load_some(chain).map(|()| true),
+        }
+        Ok(false)
+    }
+
     /// Gives the load a slice of the missed bodies, and says whether more can be done at once. It
-    /// ends the load where a snapshot may be the better way, or no peer gives the next body.
+    /// ends the load if no peer gives the next body, or if only that leads to a snapshot.
     fn load_missed(
         &mut self,
         chain: &mut Chain,
@@ -127,9 +183,8 @@ impl Fetcher {
     ) -> Result<bool, Stop> {
         let mut work = 0;
         while let Some((height, _)) = applied_state.awaits_after()
-            && self
-                .worthwhile_snapshot(chain, applied_state)
-                .is_none_or(|lowest| snapshot::choose(chain, &self.peers, lowest).is_none())
+            && (self.may_leave_its_load(applied_state)
+                || !self.is_snapshot_offered(chain, applied_state))
         {
             match self.bodies.take(height.next()) {
                 Some(fetched) => {
