@@ -26,6 +26,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 |---|---|
 | [broadcast](broadcast.md) | Batches and votes take the same relays, on a fixed tick |
 | [vote-links](vote-links.md) | Votes have their own connection and thread, and a mark tells a late batch from a missing one |
+| [cycle](cycle.md) | A late block moves no tick, crowded relays shed subscribers, and stragglers and dead leaders cost less |
 | [relays-under-load](relays-under-load.md) | A validator that returns takes relays before it votes, and what late relays and more ticks gain |
 | [entry-node](entry-node.md), [failover](failover.md) | Entry nodes check transfers in groups, and clients leave a silent node early |
 | [batch-files](batch-files.md) | Batches are written once, by their own thread, to a ring of files |

@@ -106,6 +106,8 @@ pub enum Consensus {
     Mark(u32) = 31,
     /// The sender's word of that mark, which waits for no batch.
     MarkSent(u32) = 32,
+    /// The sender relays for more than its share. It goes on until the receiver has chosen otherwise.
+    Crowded = 33,
 }
 
 impl Consensus {
@@ -134,7 +136,7 @@ impl Consensus {
             | Self::AskClock { .. }
             | Self::TimedClock { .. } => Dialect::Four,
             Self::Reminder(_) | Self::Lacking(_) | Self::Declined(_) => Dialect::Five,
-            Self::AskMark(_) | Self::Mark(_) | Self::MarkSent(_) => Dialect::Five,
+            Self::AskMark(_) | Self::Mark(_) | Self::MarkSent(_) | Self::Crowded => Dialect::Five,
         }
     }
 

@@ -51,6 +51,9 @@ impl Simulation {
                 keeps: rng.one_of([None, Some(1), Some(400)]),
                 reach: rng.one_of([None, Some(Duration::MAX), Some(Duration::MAX)]),
                 recorded_ahead: (seed.0 % 4 == 3).then_some(1),
+                heavy: (seed.0 % 5 == 2).then_some(true),
+                cores: std::num::NonZero::new(seed.0 as u32 % 7),
+                ..Tuning::default()
             },
             piles_up: rng.percent(25),
             trace,

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::time::Duration;
 
-use keyturn_chain::{Ballot, ValidatorId, Vote};
+use keyturn_chain::{Ballot, Height, ValidatorId, Vote};
 use keyturn_protocol::{
     Consensus, Done, Event, Feed, Input, Item, Message, Outgoing, Peer, Task, To, Want,
 };
@@ -19,6 +19,9 @@ pub struct Timeline {
     /// The peer that has brought the newest batch, and the one that brought the last before all were here.
     newest_link: Option<ValidatorId>,
     last_link: Option<ValidatorId>,
+    /// The lanes of those batches.
+    newest_lane: Option<ValidatorId>,
+    last_lane: Option<ValidatorId>,
     /// The signer of the last prepare vote that came before this node's commit vote.
     last_voter: Option<ValidatorId>,
     /// The peers that have relayed batches to this node, and those to which it has.
@@ -83,9 +86,11 @@ impl Timeline {
 
     fn note_sender(&mut self, from: ValidatorId, message: &Consensus) {
         match message {
-            Consensus::Batch(_) => self.newest_link = Some(from),
+            Consensus::Batch(batch) => {
+                (self.newest_link, self.newest_lane) = (Some(from), Some(batch.lane()));
+            }
             Consensus::Relayed(items) if holds_batches(items) => {
-                self.newest_link = Some(from);
+                (self.newest_link, self.newest_lane) = (Some(from), items.last().map(Item::origin));
                 self.relays.insert(from.0);
             }
             Consensus::Relayed(items) => {
@@ -106,8 +111,11 @@ impl Timeline {
 
     /// Notes a task for the executor.
     pub fn task(&mut self, now: Duration, task: &Task) {
+        if matches!(task, Task::Build { .. }) && is_on() {
+            self.note("build", now);
+        }
         if task.gathered().is_some() && is_on() && !self.has("gathered") {
-            self.last_link = self.newest_link;
+            (self.last_link, self.last_lane) = (self.newest_link, self.newest_lane);
             self.note("gathered", now);
         }
     }
@@ -127,6 +135,11 @@ impl Timeline {
             Message::Consensus(Consensus::Feed(Feed::Own)) => "no_relay",
             Message::Consensus(Consensus::Feed(Feed::Votes)) => "asked_signer",
             Message::Consensus(Consensus::Want(Want::Drafted(_))) => "asked_stand_in",
+            Message::Consensus(Consensus::Crowded) => "crowded",
+            Message::Consensus(Consensus::Want(Want::Certificates {
+                height: Height::GENESIS,
+                ..
+            })) => "pinged",
             Message::Consensus(Consensus::Want(Want::Certificates { .. })) => "asked_certificate",
             _ => return,
         };
@@ -162,7 +175,12 @@ impl Timeline {
         for (step, at) in block.steps {
             let _ = write!(line, " {step}={:.1}", 1e3 * (at.as_secs_f64() - due.as_secs_f64()));
         }
-        for (name, id) in [("last_link", block.last_link), ("last_voter", block.last_voter)] {
+        let named = [
+            ("last_link", block.last_link),
+            ("last_lane", block.last_lane),
+            ("last_voter", block.last_voter),
+        ];
+        for (name, id) in named {
             line.extend(id.map(|id| format!(" {name}={}", id.0)));
         }
         let (relays, subscribers) = (block.relays.len(), block.subscribers.len());

@@ -19,8 +19,9 @@ use crate::{Consensus, Feed, Lack};
 
 /// How often silent relays are looked for in one phase. By then the signers have been asked.
 const LOOKS: u32 = 8;
-/// Relays are dealt anew this seldom, and one that has held back or spoiled a vote sits out as long.
-const TERM_BLOCKS: u64 = 128;
+/// Relays are dealt anew this seldom. One that is crowded sits out as long, and one that has held back or
+/// spoiled a vote four times as long.
+const TERM_BLOCKS: u64 = 32;
 /// A silent relay is passed over until it would no longer seem to be alive.
 const SILENT_BLOCKS: u64 = 3;
 
@@ -38,8 +39,7 @@ pub struct Standpoint {
     /// If not, it takes every vote from its signer, since it has to hear how far each of its peers is.
     pub votes: bool,
     pub near: Vec<Neighbour>,
-    /// How many neighbours take one relay.
-    pub places: usize,
+    pub has_heavy_blocks: bool,
 }
 
 /// Which batches a node wants.
@@ -107,6 +107,10 @@ pub struct Sources {
     reminded: BTreeSet<ValidatorId>,
     /// Relays that have fallen silent, or held back or spoiled an item, and until when they sit out.
     shunned: BTreeMap<ValidatorId, Height>,
+    /// Relays that have asked this node to go elsewhere, and until when they are not chosen.
+    crowded: BTreeMap<ValidatorId, Height>,
+    /// The last height at which a stand-in had a batch before each relay had brought it.
+    outrun: BTreeMap<ValidatorId, Height>,
     /// The last vote that has come of each signer.
     latest: BTreeMap<ValidatorId, Phase>,
     /// The highest height at which a relay has brought a vote in each signer's name, and that relay.
@@ -182,6 +186,19 @@ impl Sources {
         }
     }
 
+    pub fn on_crowded(&mut self, relay: ValidatorId) {
+        self.crowded.insert(relay, self.open + TERM_BLOCKS);
+    }
+
+    /// A stand-in has brought a batch of `lane` before its relay. A slow lane does that to all of its
+    /// column's relays at once, so only one to which it soon happens again is replaced.
+    pub fn on_outrun(&mut self, lane: ValidatorId, fx: &mut Effects) {
+        let Some(relay) = self.relay_of(lane) else { return };
+        if *self.outrun.entry(relay).or_insert(self.open) < self.open {
+            self.drop_relay(relay, fx);
+        }
+    }
+
     /// `peer` has said that it votes, perhaps in answer to a call.
     pub fn on_present(&mut self, peer: ValidatorId, fx: &mut Effects) {
         let column = self.columns.column(peer);
@@ -232,10 +249,12 @@ impl Sources {
         // By now an honest relay has passed on whatever it got.
         for (_, vote) in self.overdue.extract_if(.., |_, vote| vote.phase.height.next() < open) {
             if vote.has_come_directly {
-                self.shunned.insert(vote.relay, open + TERM_BLOCKS);
+                self.shunned.insert(vote.relay, open + 4 * TERM_BLOCKS);
             }
         }
         self.shunned.retain(|_, until| *until > open);
+        self.crowded.retain(|_, until| *until > open);
+        self.outrun.retain(|_, height| *height + SILENT_BLOCKS >= open);
         self.standpoint = standpoint;
         let (takes_relays, relays) = (self.chooser().is_some(), self.choose());
         let last = std::mem::replace(&mut self.relays, relays);
@@ -251,9 +270,10 @@ impl Sources {
     }
 
     /// Neighbours take a column's members among them in turn, so that each has as many to serve. Their
-    /// views of each other keep changing, so they deal the relays anew only now and then.
+    /// views of each other keep changing, so they deal the relays anew only now and then. They never do
+    /// while blocks are heavy, since each change brings some batches twice.
     fn choose(&self) -> BTreeMap<u32, Relay> {
-        let Some(&Standpoint { me, ref near, places, .. }) = self.chooser() else {
+        let Some(&Standpoint { me, ref near, has_heavy_blocks, .. }) = self.chooser() else {
             return BTreeMap::new();
         };
         let mut fit = BTreeMap::<_, Vec<_>>::new();
@@ -270,11 +290,13 @@ impl Sources {
         };
         let choice = |(column, mut fit): (u32, Vec<ValidatorId>)| {
             let (turn, count) = (turn(column), fit.len());
-            let has_room = turn / count < places;
-            let is_dealt = self.open.0.is_multiple_of(TERM_BLOCKS / 4);
+            let has_room = turn / count < self.columns.places_of_a_relay(has_heavy_blocks);
+            let is_dealt = self.open.0.is_multiple_of(TERM_BLOCKS) && !has_heavy_blocks;
             let last = self.relays.get(&column).filter(|it| !is_dealt && !it.has_failed);
+            let is_open = |at: &usize| !self.crowded.contains_key(&fit[*at]);
             let kept = last.and_then(|last| fit.iter().position(|id| *id == last.id));
-            let id = fit.remove(kept.unwrap_or(turn % count));
+            let mut dealt = (turn..turn + count).map(|at| at % count).filter(|_| has_room);
+            let id = fit.remove(kept.filter(is_open).or_else(|| dealt.find(is_open))?);
             // One relay's subscribers call the rest in different orders, and so spread over them.
             let first = (turn / count).checked_rem(fit.len()).unwrap_or(0);
             fit.rotate_left(first);
@@ -282,7 +304,7 @@ impl Sources {
             let (brought, cut, heard) =
                 same.map(|it| (it.brought, it.cut, it.heard)).unwrap_or_default();
             let relay = Relay { id, brought, cut, heard, stand_ins: fit, has_failed: false };
-            (has_room || kept.is_some()).then_some((column, relay))
+            Some((column, relay))
         };
         fit.into_iter().filter_map(choice).collect()
     }
@@ -384,7 +406,7 @@ impl Sources {
     pub fn on_forgery(&mut self, signer: ValidatorId, fx: &mut Effects) -> bool {
         let lately = self.relayed.get(&signer).filter(|(height, _)| height.next() >= self.open);
         let Some(&(_, relay)) = lately else { return false };
-        self.shun(relay, TERM_BLOCKS);
+        self.shun(relay, 4 * TERM_BLOCKS);
         self.drop_relay(relay, fx);
         self.former.remove(&relay);
         true

@@ -17,6 +17,8 @@ use crate::{Consensus, Feed};
 const FULL_BUNDLE_BYTES: usize = 1 << 20;
 /// A relay sends once it has gathered this part of its column's items.
 const BUNDLES_A_PHASE: usize = 3;
+/// Or once it has so many bytes of batches. A longer message saves nothing, and leaves links idle meanwhile.
+const ENOUGH_BATCH_BYTES: usize = 256 << 10;
 
 /// What is passed on of one origin's drafts, proposals and votes for one height. That is a vote in the
 /// largest suite of its kind for each phase of the relayed rounds, and the lead of one of them.
@@ -47,9 +49,12 @@ pub struct Subscribers {
     /// How long it gathers items for one message.
     wait: Duration,
     /// The peers that want this node's whole column, that want only its own votes, and that want nothing.
-    of_column: BTreeSet<ValidatorId>,
+    /// The first are in the order of their requests.
+    of_column: Vec<ValidatorId>,
     of_votes: BTreeSet<ValidatorId>,
     of_nothing: BTreeSet<ValidatorId>,
+    /// How many should want the column.
+    places: usize,
     /// What was last sent again to each peer: a height, and the number of this node's votes there.
     repeated: BTreeMap<ValidatorId, (Height, usize)>,
     /// The open height at which each peer last got all that is held.
@@ -59,6 +64,7 @@ pub struct Subscribers {
     /// The items for the next message, and how many of them are not spare.
     waiting: Vec<Item>,
     needed: usize,
+    batch_bytes: usize,
     due: Option<Duration>,
 }
 
@@ -80,15 +86,25 @@ impl Subscribers {
         self.held.retain(|(height, _), _| height.next() >= open);
     }
 
+    /// Its link carries the column once for each subscriber, and only it knows how many there are. So it
+    /// asks those beyond its `places` to go elsewhere.
+    pub fn set_places(&mut self, places: usize, fx: &mut Effects) {
+        self.places = places;
+        self.of_column.iter().skip(places).for_each(|&peer| fx.send(to(peer), Consensus::Crowded));
+    }
+
     pub fn set(&mut self, peer: ValidatorId, feed: &Feed, fx: &mut Effects) {
-        for peers in [&mut self.of_column, &mut self.of_votes, &mut self.of_nothing] {
-            peers.remove(&peer);
-        }
+        self.of_column.retain(|id| *id != peer);
+        self.of_votes.remove(&peer);
+        self.of_nothing.remove(&peer);
         match feed {
             // One that is turned away finds its items missing, and asks elsewhere.
             Feed::Column { from, but } if self.of_column.len() < self.columns.max_subscribers() => {
-                self.of_column.insert(peer);
+                self.of_column.push(peer);
                 self.replay(peer, *from, but, fx);
+                if self.of_column.len() > self.places {
+                    fx.send(to(peer), Consensus::Crowded);
+                }
             }
             Feed::Votes => drop(self.of_votes.insert(peer)),
             Feed::Nothing => drop(self.of_nothing.insert(peer)),
@@ -107,7 +123,7 @@ impl Subscribers {
             None => item.phase().height >= from,
         };
         let missed = self.held.values().flat_map(|held| &held.items).filter(is_missed);
-        send_bundled(missed.cloned().collect(), &BTreeSet::from([peer]), fx);
+        send_bundled(missed.cloned().collect(), &[peer], fx);
     }
 
     /// Whether a peer that asks for this node's `count` votes has not been sent just those before.
@@ -151,9 +167,11 @@ impl Subscribers {
             held.statement_bytes = bytes;
         }
         held.items.push(item.clone());
+        self.batch_bytes += if phase.step == Step::Batch { item.bytes() } else { 0 };
         self.waiting.push(item);
         self.needed += usize::from(haste != Haste::Spare);
         let wait = match haste {
+            _ if self.batch_bytes >= ENOUGH_BATCH_BYTES => Duration::ZERO,
             Haste::Spare => self.wait * BUNDLES_A_PHASE as u32,
             Haste::Soon if self.needed * BUNDLES_A_PHASE < self.columns.length() => self.wait,
             Haste::Soon | Haste::AtOnce => Duration::ZERO,
@@ -161,9 +179,10 @@ impl Subscribers {
         self.due = Some(self.due.unwrap_or(Duration::MAX).min(now + wait));
     }
 
-    /// This node has just got all that it needs of a phase, so its subscribers nearly have.
-    pub fn hurry(&mut self, now: Duration) {
-        if self.needed > 0 {
+    /// This node lacks this part of the weight for a quorum. Once that may all be waiting in relays, each
+    /// would only be waiting for the others.
+    pub fn hurry(&mut self, lacking: f64, now: Duration) {
+        if self.needed > 0 && lacking * self.columns.length() as f64 <= self.needed as f64 {
             self.due = Some(now);
         }
     }
@@ -179,14 +198,14 @@ impl Subscribers {
 
     pub fn act(&mut self, fx: &mut Effects) {
         if self.due.take_if(|due| fx.reached(*due)).is_some() {
-            self.needed = 0;
+            (self.needed, self.batch_bytes) = (0, 0);
             send_bundled(std::mem::take(&mut self.waiting), &self.of_column, fx);
         }
     }
 }
 
 /// A message holds items of one kind, since votes and batches take different connections.
-pub fn send_bundled(mut items: Vec<Item>, peers: &BTreeSet<ValidatorId>, fx: &mut Effects) {
+pub fn send_bundled(mut items: Vec<Item>, peers: &[ValidatorId], fx: &mut Effects) {
     let kind = |item: &Item| item.phase().step.min(Step::Prepare);
     items.sort_by_key(kind);
     let mut items = items.into_iter().peekable();

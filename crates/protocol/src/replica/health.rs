@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keyturn_chain::{Committee, Height, ValidatorId};
+use keyturn_crypto::Hash;
 use keyturn_mempool::Tempo;
 
 use super::peers::Peers;
@@ -38,6 +39,8 @@ pub struct Health {
     excused_until: Height,
     /// When each column was last excused for a relay that had gone.
     columns_excused: BTreeMap<u32, Height>,
+    /// The batches that were pulled before they were overdue: when, and of which lane and column.
+    awaited: BTreeMap<Hash, (Height, ValidatorId, u32)>,
 }
 
 impl Health {
@@ -69,6 +72,10 @@ impl Health {
         (self.open, self.tempo) = (open, tempo);
         self.records.retain(|id, _| committee.member(*id).is_some());
         self.columns_excused.retain(|_, since| *since + WITHHOLDING_BLOCKS > open);
+        let never_came = self.awaited.extract_if(.., |_, (height, ..)| height.next() < open);
+        for (_, (_, lane, column)) in Vec::from_iter(never_came) {
+            self.on_pulled(lane, column);
+        }
     }
 
     /// A new link may lead to a new process.
@@ -109,6 +116,15 @@ impl Health {
     /// at will, so it counts only now and then.
     pub fn excuse_column(&mut self, column: u32) {
         self.columns_excused.entry(column).or_insert(self.open);
+    }
+
+    /// A batch that was pulled early counts against its lane only if the lane's own copy never comes.
+    pub fn await_copy(&mut self, batch: Hash, lane: ValidatorId, column: u32) {
+        self.awaited.insert(batch, (self.open, lane, column));
+    }
+
+    pub fn on_copy(&mut self, batch: Hash) {
+        self.awaited.remove(&batch);
     }
 
     /// A batch of `lane` had to be pulled. Twice in a short while, and it is taken to withhold.

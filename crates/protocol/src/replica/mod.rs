@@ -169,11 +169,13 @@ impl Context {
     }
 
     fn has_heavy_blocks(&self) -> bool {
-        tuning::is_heavy(self.batch_store.last_block_cost, self.pacemaker.block)
+        let by_cost = tuning::is_heavy(self.batch_store.last_block_cost, self.pacemaker.block);
+        self.tuning.heavy.unwrap_or(by_cost)
     }
 
     fn relay_silence(&self) -> Duration {
-        relay_silence(self.pacemaker.to_prepared.typical(), self.batch_store.last_block_cost)
+        let cost = self.batch_store.last_block_cost / self.tuning.cores();
+        relay_silence(self.pacemaker.to_prepared.typical(), cost)
     }
 
     /// Whether the chain goes on without `peer`, whose link does not carry the batches. More of them

@@ -65,10 +65,11 @@ impl Replica {
         self.flow.advance(&closing, cx);
         let wait = relay_wait(cx.pacemaker.to_prepared.typical());
         cx.subscribers.has_long_votes = cx.core.suite().is_some_and(|it| it.signs_slowly());
-        cx.subscribers.advance((open, cx.columns), cx.me, wait);
-        let way = cx.peers.one_way() + cx.subscribers.longest_wait();
+        cx.subscribers.advance((open, cx.columns), cx.me, wait / cx.tuning.cores());
+        cx.subscribers.set_places(cx.columns.places_of_a_relay(cx.has_heavy_blocks()), &mut cx.fx);
+        let way = cx.peers.one_way() + wait * u32::from(cx.columns.has_relays());
         cx.lead = (way + BATCH_MARGIN).min(cx.pacemaker.block / 2);
-        cx.pacemaker.advance(cx.fx.now, open, blocks, cx.lead);
+        cx.pacemaker.advance(cx.fx.now, (open, blocks), cx.lead, cx.may_owe());
         let opened = CoreInput::Open(open, tip.schedule.clone(), tip.occupant);
         self.rounds.insert(Rounds::new(tip, cx)).step(opened, cx);
         self.previous = closed;
@@ -123,6 +124,14 @@ impl Replica {
 }
 
 impl Context {
+    /// A second cut is worth its hop only where batches are cheap, and blocks leave room for it. A block
+    /// takes about four leads.
+    fn may_owe(&self) -> bool {
+        let is_tight = self.pacemaker.block < 5 * self.lead;
+        let is_dear = self.columns.has_relays() || self.has_heavy_blocks();
+        (is_tight || is_dear) && self.tuning.arrears.unwrap_or(true)
+    }
+
     /// A node that is no validator takes no relays.
     fn standpoint(&self, open: Height) -> Option<Standpoint> {
         let reach = self.tuning.reach(self.peers.one_way());
@@ -132,7 +141,7 @@ impl Context {
             me: self.me?,
             votes: self.core.is_voting(),
             near: near.collect(),
-            places: self.columns.places_of_a_relay(self.has_heavy_blocks()),
+            has_heavy_blocks: self.has_heavy_blocks(),
         })
     }
 }

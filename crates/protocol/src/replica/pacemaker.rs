@@ -7,7 +7,7 @@ use keyturn_chain::{Height, ValidatorId};
 
 use super::tuning::{
     COMMIT_SLACK, FIRST_GUESS, LATE_LEADERS, MAX_BACKOFF, MAX_CARRIED_BACKOFF, MAX_MEASURE,
-    NEWCOMER_BLOCKS, PROPOSAL_SLACK, RECENT_MEASURES, ROUND_SLACK, UNSEEN_DELAY,
+    NEWCOMER_BLOCKS, PROPOSAL_SLACK, RECENT_MEASURES, ROUND_SLACK, UNSEEN_DELAY, max_arrears,
     max_pace_correction,
 };
 
@@ -50,8 +50,10 @@ impl Recent {
 #[derive(Debug)]
 pub struct Pacemaker {
     pub block: Duration,
-    /// When the open height's block is due.
+    /// When the open height's block is due. Lanes tick by it, and it is past if blocks are in arrears.
     pub due: Duration,
+    /// When its commit certificate formed here.
+    pub decided: Option<Duration>,
     /// When the open height's leader held it to be due.
     leader_due: Option<Duration>,
     /// The height and due time of the latest proposal that came, verified or not.
@@ -75,6 +77,7 @@ impl Pacemaker {
         Self {
             block,
             due: Duration::ZERO,
+            decided: None,
             leader_due: None,
             glimpse: None,
             in_step: false,
@@ -101,9 +104,16 @@ impl Pacemaker {
         self.glimpse = Some((height, due));
     }
 
-    /// Moves on by `blocks` heights, to `open`. A late block delays the later ones and causes no burst, since
-    /// the next is due a `lead` from now at the soonest, so that lanes can cut anew.
-    pub fn advance(&mut self, now: Duration, open: Height, blocks: u64, lead: Duration) {
+    /// Moves on by `blocks` heights, to `open`. After a late block the next is due a `lead` from now, so that
+    /// lanes can cut anew, and that delays all later ones. But if the chain `may_owe` and is only a little
+    /// late, lanes keep their ticks, and the next leader drafts at once from what they have cut.
+    pub fn advance(
+        &mut self,
+        now: Duration,
+        (open, blocks): (Height, u64),
+        lead: Duration,
+        may_owe: bool,
+    ) {
         // A node that sees a block commit before it is due runs far too late for small corrections.
         self.in_step &= now > self.due;
         match self.leader_due.take().filter(|_| blocks == 1) {
@@ -121,11 +131,12 @@ impl Pacemaker {
             _ => now,
         };
         let on_time = last_due + self.block;
-        // A block takes about four leads. Where that leaves no room for a fifth, every block would be late.
-        // Lanes have already cut for the next one then, so it waits only as long as it is overdue.
-        let is_tight = self.in_step && self.block < 5 * lead;
-        let wait = if is_tight { lead.min(now.saturating_sub(on_time)) } else { lead };
-        self.due = on_time.clamp(now + wait, now + lead.max(self.block));
+        // Nodes see a certificate at nearly the same time, however slowly they then apply its block. One way
+        // fades into the other, so that they still agree.
+        let decided = self.decided.take().filter(|_| blocks == 1).unwrap_or(now);
+        let excess = decided.saturating_sub(on_time + max_arrears(self.block));
+        let earliest = (now + lead).min(if may_owe { on_time + 2 * excess } else { Duration::MAX });
+        self.due = on_time.clamp(earliest, now + lead.max(self.block));
         // The block may have been late for this node alone, so it takes its cue from the next leader.
         self.in_step &= self.due == on_time;
         let worn = self.backoff.saturating_sub(u32::from(!self.timed_out));
@@ -207,7 +218,7 @@ mod tests {
         let start = pacemaker.due;
         for block in 0..blocks {
             pacemaker.observe_leader(start + pacemaker.block * block + late(block));
-            pacemaker.advance(pacemaker.due + ms(160), Height(block.into()), 1, ms(50));
+            pacemaker.advance(pacemaker.due + ms(160), (Height(block.into()), 1), ms(50), false);
         }
         pacemaker.due - start
     }
@@ -229,9 +240,9 @@ mod tests {
         let mut pacemaker = in_step();
         let start = pacemaker.due;
         pacemaker.observe_leader(start);
-        pacemaker.advance(start + ms(700), Height(3), 1, ms(50));
+        pacemaker.advance(start + ms(700), (Height(3), 1), ms(50), false);
         pacemaker.observe_leader(start + ms(500));
-        pacemaker.advance(start + ms(760), Height(4), 1, ms(50));
+        pacemaker.advance(start + ms(760), (Height(4), 1), ms(50), false);
         assert_eq!(pacemaker.due, start + ms(1000));
     }
 
@@ -242,9 +253,23 @@ mod tests {
         pacemaker.block = ms(250);
         for block in 0..10 {
             pacemaker.observe_leader(pacemaker.due);
-            pacemaker.advance(pacemaker.due + ms(230), Height(block), 1, ms(55));
+            pacemaker.advance(pacemaker.due + ms(230), (Height(block), 1), ms(55), true);
         }
         assert_eq!(pacemaker.due - start, ms(2500));
+    }
+
+    #[test]
+    fn quick_blocks_make_up_for_arrears_but_not_for_a_halt() {
+        for (late, lost) in [(ms(650), ms(0)), (ms(9500), ms(9055))] {
+            let mut pacemaker = in_step();
+            let (start, mut now) = (pacemaker.due, pacemaker.due);
+            for (block, takes) in (0..).zip([late, ms(400), ms(400), ms(400)]) {
+                pacemaker.observe_leader(pacemaker.due);
+                now = now.max(pacemaker.due) + takes;
+                pacemaker.advance(now, (Height(block), 1), ms(55), true);
+            }
+            assert!(now < pacemaker.due && pacemaker.due == start + ms(2000) + lost, "{late:?}");
+        }
     }
 
     #[test]
@@ -255,7 +280,7 @@ mod tests {
     #[test]
     fn a_node_that_caught_up_too_early_is_in_step_after_one_block() {
         let mut pacemaker = Pacemaker::new(ms(500));
-        pacemaker.advance(ms(0), Height(9), 9, ms(50));
+        pacemaker.advance(ms(0), (Height(9), 9), ms(50), false);
         assert_eq!(run(&mut pacemaker, 1, |_| ms(140)), ms(640));
     }
 

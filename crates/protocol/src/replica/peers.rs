@@ -18,8 +18,9 @@ pub struct Link {
     pub voting: bool,
     /// Its open height when it first said that it votes, since it last said otherwise.
     pub voting_since: Option<Height>,
-    /// The last height at which it gave a sign of life.
+    /// The last height and time at which it gave a sign of life.
     pub heard: Height,
+    pub heard_at: Duration,
     /// The highest height at which it has been seen to vote.
     pub voted: Height,
     /// The highest height that it claims to have committed.
@@ -141,7 +142,7 @@ impl Peers {
 
     pub fn saw_presence(&mut self, peer: Peer, committed: Height, voting: bool, now: Duration) {
         let Some(link) = self.links.get_mut(&peer) else { return };
-        link.voting = voting;
+        (link.voting, link.heard_at) = (voting, now);
         link.voting_since = link.voting_since.or(Some(committed.next())).filter(|_| voting);
         link.heard = link.heard.max(committed.next());
         self.saw_claim(peer, committed, now);

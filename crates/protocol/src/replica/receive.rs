@@ -102,6 +102,7 @@ impl Replica {
                 self.cx.fx.send(to(id), Consensus::Mark(number));
             }
             (Consensus::MarkSent(number), _) => self.cx.marks.on_sent(id, number),
+            (Consensus::Crowded, _) => self.cx.sources.on_crowded(id),
             (Consensus::Mark(number), _) => self.cx.marks.on_come(id, number),
             (Consensus::Clock { wall_ms }, _) => {
                 self.cx.clocks.note_peer(id, wall_ms, self.cx.fx.now)
@@ -255,19 +256,22 @@ impl Replica {
             if cx.take_batch(from, batch.clone()) {
                 return rounds.on_cut(cx);
             }
+            cx.health.on_copy(batch.hash());
             self.ahead.hold(from, &batch, (rounds.vote_set.height, cx.tempo()), cx.limits);
         }
         if !cx.batch_store.fill(&batch, cx.limits) || is_pushed {
             return;
         }
-        // The lane or its relay has withheld it. If a stand-in had it, then it was the relay.
+        // The lane or its relay has withheld it. If a stand-in had it, the lane has sent it.
         if cx.sources.stand_ins().any(|id| id == from && cx.columns.is_shared(id, lane)) {
-            let relay = cx.sources.relay_of(lane).expect("a stand-in stands in for a relay");
-            return cx.sources.drop_relay(relay, &mut cx.fx);
+            return cx.sources.on_outrun(lane, &mut cx.fx);
         }
         let steady = cx.peers.validator(lane).is_some_and(|l| l.since + STEADY_LINK < cx.fx.now);
         if steady && !cx.is_backlogged() && rounds.blocks.blames(lane, &rounds.vote_set) {
-            cx.health.on_pulled(lane, cx.columns.column(lane));
+            match rounds.blocks.is_hasty {
+                true => cx.health.await_copy(batch.hash(), lane, cx.columns.column(lane)),
+                false => cx.health.on_pulled(lane, cx.columns.column(lane)),
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! Every tuning constant of the replica, with its reason. They choose when something is done, and
 //! never what is signed.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use crate::broadcast::Columns;
@@ -23,9 +24,24 @@ pub struct Tuning {
     pub reach: Option<Duration>,
     /// The fewest bytes of batches that are put on disk before a draft names them.
     pub recorded_ahead: Option<usize>,
+    /// Whether blocks count as heavy, whatever they cost.
+    pub heavy: Option<bool>,
+    /// The cores that verify transfers. A node sets it to its own.
+    pub cores: Option<NonZeroU32>,
+    /// With `false`, each late block delays the later ones, as in release 0.4 (journal/cycle.md).
+    pub arrears: Option<bool>,
+    /// With `false`, the last votes of a quorum take relays like the others (the same entry).
+    pub stragglers_direct: Option<bool>,
+    /// With `false`, a node waits for a slow relay though its neighbours have prepared (the same entry).
+    pub early_pulls: Option<bool>,
 }
 
 impl Tuning {
+    /// More than four shorten no wait further, since peers may have fewer.
+    pub(super) fn cores(self) -> u32 {
+        self.cores.map_or(1, u32::from).min(4)
+    }
+
     /// A node exchanges a message an item with its own column, and about three a phase with a relay
     /// of each other one. Their sum is least with this many columns. The number is odd, since ids are
     /// often dealt to two or four regions in turn.
@@ -147,6 +163,11 @@ pub const LATE_LEADERS: usize = 3;
 pub fn max_pace_correction(block: Duration) -> Duration {
     block / 8
 }
+/// How far blocks may run behind the lanes' ticks before those move. Heavy cuts take about so long to reach
+/// and be verified by the slowest, so until then a late block only lets the next one be quicker.
+pub fn max_arrears(block: Duration) -> Duration {
+    block / 3
+}
 /// For this many blocks after it has caught up, a node takes its due time from the leaders alone.
 pub const NEWCOMER_BLOCKS: u32 = 3;
 
@@ -172,9 +193,9 @@ pub const REASSURANCES: u32 = 5;
 /// The longest that a leader waits past the due time for the lanes' cuts, when blocks cost little.
 pub const LANE_PATIENCE: Duration = ms(35);
 /// How long it waits for the `awaited` part of a block. Waiting delays the whole block, and going on
-/// delays that part by a block time. Its verifier is busy for most of a block's `cost` anyway.
-pub fn lane_patience(awaited: f64, block: Duration, cost: Duration) -> Duration {
-    let free = if awaited > 0.0 { cost * 3 / 4 } else { Duration::ZERO };
+/// delays that part by a block time. Its `cores` are busy for most of a block's `cost` anyway.
+pub fn lane_patience(awaited: f64, block: Duration, cost: Duration, cores: u32) -> Duration {
+    let free = if awaited > 0.0 { cost * 3 / 4 / cores } else { Duration::ZERO };
     (free + block.mul_f64(awaited / 2.0)).min(LANE_PATIENCE + cost.min(block / 4))
 }
 
@@ -229,12 +250,12 @@ pub const MAX_STATEMENTS: usize = 4096;
 /// From here on relays at least halve the messages of a phase (journal/broadcast.md).
 const LEAST_TO_RELAY: usize = 32;
 /// The longest that a relay gathers for one message. It grows with the load, or a slow network would
-/// send each vote by itself, and get slower still.
+/// send each vote by itself, and get slower still. A relay divides it by its cores.
 pub fn relay_wait(to_prepared: Duration) -> Duration {
     (to_prepared / 12).clamp(ms(4), ms(50))
 }
 /// How long a relay may stay silent once a third of the weight's votes have come through others. A
-/// relay's core is busy for longer at a time when blocks `cost` more.
+/// relay's core is busy for longer at a time when blocks `cost` each core more.
 pub fn relay_silence(to_prepared: Duration, cost: Duration) -> Duration {
     (to_prepared / 5 + cost / 2).max(ms(10))
 }

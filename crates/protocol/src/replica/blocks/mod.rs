@@ -27,6 +27,8 @@ struct KnownBlock {
     /// How many of its batches were missing at the last look.
     lacking: usize,
     lacking_since: Option<Duration>,
+    /// When the last of those came.
+    quiet_since: Option<Duration>,
     asked: BTreeSet<ValidatorId>,
     /// Once its batches are on their way to the disk.
     ticket: Option<Ticket>,
@@ -51,6 +53,8 @@ pub struct Blocks {
     known: BTreeMap<Hash, KnownBlock>,
     /// The lanes that this node pulled batches of.
     pulled_lanes: BTreeSet<ValidatorId>,
+    /// Whether the last pull left before those were overdue.
+    pub is_hasty: bool,
     /// The last round whose leader's draft was taken up, and when the executor was done with it.
     /// Each round gets one.
     speculated: Option<(Round, Duration)>,

@@ -51,7 +51,7 @@ impl Blocks {
         // While batches keep coming the links are only busy, and pulls would swamp the leader.
         let count = missing.len() + lacking.len();
         if count < std::mem::replace(&mut known.lacking, count) && known.pulls == 0 {
-            known.pull_at = None;
+            (known.pull_at, known.quiet_since) = (None, None);
         }
         let grace = || match known.outline {
             Some(_) => PULL_GRACE.max(cx.waiting_cost(&vote_set.committee) / 2),
@@ -66,11 +66,13 @@ impl Blocks {
             let senders = senders(&missing, vote_set, cx).into_iter();
             senders.filter(|it| cx.marks.awaits(*it, lack, &cx.peers, &mut cx.fx)).count() > 0
         };
-        if !cx.fx.reached(pull_at) || is_awaited {
+        let is_due = cx.fx.reached(pull_at) && !is_awaited;
+        if !is_due && !known.is_left_out(hash, vote_set, cx) {
             return None;
         }
+        self.is_hasty = !is_due;
         let mut holders = vote_set.preparers(hash);
-        holders.extend(proposer.filter(|proposer| !holders.contains(proposer)));
+        holders.extend(proposer.filter(|proposer| is_due && !holders.contains(proposer)));
         let source = known.next_source(holders, &missing, cx);
         let round_trip = source.and_then(|id| cx.peers.validator(id)).map(|link| link.round_trip);
         known.pulls += 1;
@@ -164,6 +166,19 @@ fn senders(missing: &[BatchRef], vote_set: &VoteSet, cx: &Context) -> BTreeSet<V
 }
 
 impl KnownBlock {
+    /// Whether this node lacks only a few batches of a block, which have stopped coming, while others
+    /// have prepared it. Then a slow or dead relay or lane has them, and not this node's own link. The more have
+    /// prepared, the more it may ask of one, so that the first to prepare are not swamped.
+    fn is_left_out(&mut self, hash: Hash, vote_set: &VoteSet, cx: &mut Context) -> bool {
+        let quiet_since = *self.quiet_since.get_or_insert(cx.fx.now);
+        cx.columns.has_relays()
+            && cx.tuning.early_pulls.unwrap_or(true)
+            && self.pulls == 0
+            && self.lacking > 0
+            && cx.fx.reached(quiet_since + PULL_GRACE)
+            && 2 * self.lacking <= vote_set.preparers(hash).len()
+    }
+
     /// Whom to pull from. Every holder is asked once before any is asked again, and last those that
     /// are unsound or whose own batch is `missing`. Near ones go first. Nodes start at different holders, so that they do
     /// not all fall on the leader. Each attempt jumps far, since neighbours tend to have one operator

@@ -49,7 +49,7 @@ impl Rounds {
             }
         }
         let doubters = cx.clocks.dissenters().filter(|id| !preparers.contains(id));
-        send_bundled(third, &doubters.collect(), &mut cx.fx);
+        send_bundled(third, &Vec::from_iter(doubters), &mut cx.fx);
     }
 
     /// Whether `item` is such a prepare from the round's leader. It may come before the proposal is verified.

@@ -8,11 +8,10 @@ use keyturn_governance::Leaders;
 use keyturn_mempool::short;
 
 use super::Rounds;
-use crate::broadcast::{Haste, Item, Phase};
-use crate::effects::to;
+use crate::broadcast::{Haste, Item};
 use crate::replica::Context;
 use crate::replica::tuning::{LANE_PATIENCE, lane_patience, silence};
-use crate::{BatchRef, Block, Consensus, Draft, Task, To};
+use crate::{BatchRef, Block, Consensus, Draft, Task};
 
 impl Rounds {
     pub(super) fn propose(&mut self, cx: &mut Context) {
@@ -89,14 +88,6 @@ impl Rounds {
         }
     }
 
-    /// Those who take the draft and the proposal from a relay are written them too, once the relays have
-    /// them. A missing vote shows among the others, but nothing would show that a relay has lost these.
-    pub(super) fn backups(&mut self, phase: Phase, cx: &Context) -> (Vec<To>, Option<Draft>) {
-        let draft = self.draft.take().filter(|draft| draft.round == phase.round);
-        let relayed = cx.peers.validators().filter(|(id, _)| !cx.subscribers.is_direct(*id, phase));
-        (relayed.map(|(id, _)| to(id)).collect(), draft)
-    }
-
     pub fn on_built(&mut self, block: Arc<Block>, cx: &mut Context) {
         let (height, hash) = (self.vote_set.height, block.header.hash());
         if block.header.height == height && self.building == Some(block.header.round) {
@@ -127,6 +118,6 @@ fn has_waited_for_lanes(cx: &mut Context) -> bool {
     let awaited = cx.batch_store.awaited_part(is_worth_it);
     // In a backlog the batches at hand are verified already, so no part of the wait is free.
     let cost = cx.batch_store.last_block_cost * u32::from(!cx.is_backlogged());
-    let patience = lane_patience(awaited, cx.pacemaker.block, cost);
+    let patience = lane_patience(awaited, cx.pacemaker.block, cost, cx.tuning.cores());
     cx.fx.reached(cx.pacemaker.due + patience)
 }

@@ -20,6 +20,7 @@ use super::check::Proposed;
 use super::dating::{Calendar, Date, Stamp};
 use super::vote_batcher::VoteBatcher;
 use crate::broadcast::{Phase, Step};
+use crate::effects::to;
 use crate::gated::{Casting, Waiting};
 use crate::replica::tuning::{ROUNDS_AHEAD, lateness, relay_patience, stall_after};
 use crate::{Block, Consensus, Draft, Event, Lack, Record, Tip};
@@ -68,8 +69,12 @@ pub struct Rounds {
     built: Option<Hash>,
     /// This node's draft, until its proposal follows.
     draft: Option<Draft>,
+    /// Whether a quorum needs four fifths of the live weight, and so waits for its stragglers.
+    is_tight: bool,
     /// Whether some lanes have cut.
     has_cuts: bool,
+    /// The last round whose leader was asked for a sign of life, and when.
+    probed: Option<(Round, Duration)>,
     gave_up: Option<Round>,
     /// How often this node has shown the round's prepares to those who may doubt its block's date.
     reassurances: u32,
@@ -78,7 +83,10 @@ pub struct Rounds {
 impl Rounds {
     pub fn new(tip: Arc<Tip>, cx: &Context) -> Self {
         let vote_set = VoteSet::new(tip.height.next(), tip.schedule.clone());
+        let live = cx.peers.live(vote_set.height).map(|(id, _)| id).chain(cx.me);
         Self {
+            is_tight: 6 * vote_set.committee.weight_of(live).0
+                < 5 * vote_set.committee.total_weight().0,
             next_leaders: tip.succession.after(&vote_set.committee, Round(0)),
             vote_set,
             tip,
@@ -87,13 +95,14 @@ impl Rounds {
             blocks: Blocks::default(),
             round: Round(0),
             entered: cx.fx.now,
-            starts: cx.pacemaker.due,
+            starts: cx.pacemaker.due.max(cx.fx.now),
             expects_commit: false,
             proposals: BTreeMap::new(),
             building: None,
             built: None,
             draft: None,
             has_cuts: false,
+            probed: None,
             gave_up: None,
             reassurances: 0,
         }
@@ -201,6 +210,7 @@ impl Rounds {
         }
         match ballot {
             Ballot::Commit(_) => {
+                cx.pacemaker.decided = Some(cx.fx.now);
                 let delay = cx.fx.now.saturating_sub(cx.pacemaker.due);
                 cx.fx.event(Event::Decided { height, round, delay });
             }
@@ -316,8 +326,9 @@ impl Rounds {
         let was_few = is_few(&self.vote_batcher);
         let lacked = self.lacks_votes(&statement);
         self.vote_batcher.add(vote, &self.vote_set, cx.fx.now);
-        if lacked && !self.lacks_votes(&statement) {
-            cx.subscribers.hurry(cx.fx.now);
+        if lacked && (self.is_tight || !self.lacks_votes(&statement)) {
+            let sent = self.vote_batcher.weight_on(&statement).0 as f64 / total.0 as f64;
+            cx.subscribers.hurry(2.0 / 3.0 - sent, cx.fx.now);
         }
         if was_few && !is_few(&self.vote_batcher) {
             let silence = cx.relay_silence();
@@ -425,10 +436,24 @@ impl Rounds {
             *block = Arc::new(block.with_batches(Vec::new()));
         }
         let block = block.map(|block| (block, cx.pacemaker.late_us(cx.fx.now)));
-        let (backups, draft) =
-            if phase.step == Step::Propose { self.backups(phase, cx) } else { Default::default() };
+        let is_proposal = phase.step == Step::Propose;
+        let draft = self.draft.take_if(|draft| is_proposal && draft.round == phase.round);
+        // A missing vote shows among the others, but nothing would show that a relay has lost a proposal.
+        let is_urgent = is_proposal || self.is_straggling(&statement, cx);
+        let is_backed = |id: &_| is_urgent && !cx.subscribers.is_direct(*id, phase);
+        let backups = cx.peers.validators().map(|(id, _)| id).filter(is_backed).map(to).collect();
         let hearers = cx.hearers(phase);
         cx.fx.after_sync(Waiting::Vote(Casting { request, block, hearers, backups, draft }));
+    }
+
+    /// Whether half of the weight's votes on `statement` have come before this node's own, and are no quorum.
+    /// With a wave down the quorum waits for just such votes, and for the slowest of their relays.
+    fn is_straggling(&self, statement: &Statement, cx: &Context) -> bool {
+        2 * self.vote_batcher.weight_on(statement).0 > self.vote_set.committee.total_weight().0
+            && self.is_tight
+            && self.lacks_votes(statement)
+            && !cx.subscribers.has_long_votes
+            && cx.tuning.stragglers_direct.unwrap_or(true)
     }
 
     fn proposed_block(&self, ballot: Ballot) -> Option<Arc<Block>> {

@@ -57,7 +57,7 @@ impl Rounds {
             && (!self.expects_commit || cx.fx.reached(self.starts))
     }
 
-    fn is_hopeless(&self, outlook: Outlook, cx: &mut Context) -> bool {
+    fn is_hopeless(&mut self, outlook: Outlook, cx: &mut Context) -> bool {
         let leader = self.leader(self.round);
         match outlook {
             Outlook::MayCommit => return false,
@@ -88,7 +88,7 @@ impl Rounds {
 
     /// Whether the leader's cut or draft is overdue just as many lanes have fallen silent, while others have
     /// not. A late draft alone is more likely a hiccup, and a skip that only some send costs a round.
-    fn fell_with_many(&self, leader: ValidatorId, cx: &mut Context) -> bool {
+    fn fell_with_many(&mut self, leader: ValidatorId, cx: &mut Context) -> bool {
         if self.was_hasty(cx) {
             return false;
         }
@@ -100,17 +100,20 @@ impl Rounds {
             true => (cut_patience(usual, cx.lead), overdue),
             false => (draft_patience(usual, cx.lead), 2 * overdue),
         };
-        // A leader cuts and drafts without waiting for all that it has to verify, and more comes meanwhile.
-        let for_work = |cx: &Context| work_allowance(cx.waiting_cost(&self.vote_set.committee));
         let time = self.starts + patience;
-        if !(cx.fx.reached(time) && cx.fx.reached(time + for_work(cx).min(most_for_work))) {
+        if !cx.fx.reached(time)
+            || cx.drafts.due(leader, (self.vote_set.height, self.round)).is_some()
+        {
             return false;
         }
         let silent = cx.batch_store.silent().filter(|lane| cx.health.is_sound(*lane)).count();
         let heard = cx.batch_store.heard().count();
-        let fell = cx.drafts.due(leader, (self.vote_set.height, self.round)).is_none()
-            && silent > ((silent + heard) / 10).max(1)
-            && 2 * heard >= silent;
+        // A leader cuts and drafts without waiting for all that it has to verify, and more comes meanwhile.
+        let for_work = |cx: &Context| work_allowance(cx.waiting_cost(&self.vote_set.committee));
+        let fell = silent > ((silent + heard) / 10).max(1) && 2 * heard >= silent && {
+            let for_work = for_work(cx).min(most_for_work);
+            cx.fx.reached(time + for_work) || self.is_mute(time, time + for_work, cx)
+        };
         if fell {
             cx.pacemaker.presumed_fallen = Some((leader, self.vote_set.height));
         }
@@ -128,9 +131,38 @@ impl Rounds {
 
     /// Whether `time` has passed, and also the time that the waiting batches take. A backlog would
     /// otherwise time out by the measure of the last few blocks, and make the next block larger still.
-    fn is_overdue(&self, time: Duration, cx: &mut Context) -> bool {
-        let committee = &self.vote_set.committee;
-        cx.fx.reached(time) && cx.fx.reached(time + work_allowance(cx.waiting_cost(committee)))
+    fn is_overdue(&mut self, time: Duration, cx: &mut Context) -> bool {
+        let early = self.answer_time(cx) * u32::from(cx.has_heavy_blocks());
+        let from = time.saturating_sub(early);
+        if !cx.fx.reached(from) {
+            return false;
+        }
+        let until = time + work_allowance(cx.waiting_cost(&self.vote_set.committee));
+        let is_mute = !self.proposals.contains_key(&self.round) && self.is_mute(from, until, cx);
+        cx.fx.reached(time) && (is_mute || cx.fx.reached(until))
+    }
+
+    /// Whether the leader has not answered a call, which is made `from` then if that can save time `until`
+    /// then. No payment holds up its answer, so a dead leader gets no time for work.
+    fn is_mute(&mut self, from: Duration, until: Duration, cx: &mut Context) -> bool {
+        let (leader, wait) = (self.leader(self.round), self.answer_time(cx));
+        let Some(heard_at) = cx.peers.validator(leader).map(|link| link.heard_at) else {
+            return false;
+        };
+        if self.probed.is_none_or(|(round, _)| round != self.round) {
+            if self.round >= Leaders::FAST_ROUNDS || until < from + 2 * wait {
+                return false;
+            }
+            self.probed = Some((self.round, cx.fx.now));
+            cx.fx.send(to(leader), Consensus::ping());
+        }
+        self.probed.is_some_and(|(_, at)| heard_at < at && cx.fx.reached(at + wait))
+    }
+
+    fn answer_time(&self, cx: &Context) -> Duration {
+        let link = cx.peers.validator(self.leader(self.round));
+        link.map_or(Duration::ZERO, |link| link.round_trip.max(cx.lead))
+            + silence(cx.pacemaker.to_prepared.typical())
     }
 
     fn skip(&mut self, timed_out: bool, cx: &mut Context) {

@@ -171,7 +171,9 @@ impl<'a> Node<'a> {
         let keeper = Keeper { network: genesis.hash(), validator, signer: None };
         let recovered = self.log.open_for_node(keeper, settings.nonce);
         let guard = Guard::new(&recovered);
-        let replica = Replica::new(genesis, settings, recovered).tuned(self.stage.scenario.tuning);
+        let mut tuning = self.stage.scenario.tuning;
+        tuning.cores = tuning.cores.or(self.stage.scenario.cores.try_into().ok());
+        let replica = Replica::new(genesis, settings, recovered).tuned(tuning);
         self.has_power = true;
         self.process = Some(Box::new(Process {
             started: self.now,

@@ -1,0 +1,61 @@
+# From one certificate to the next
+
+**Problem.** On 150 machines at 12,000 lattice payments a second, blocks came 1.55 times a second with a wave down, and 1.65 with all up. The machines were half idle.
+
+**Method.** Each node's timeline, put on one clock and read a block at a time. The runs are those of [dd3b99fd and ffb91da8](where-the-time-goes.md#the-rebuilt-path).
+
+## Where the cycle went
+
+| What the timelines showed | Cause | Change |
+|---|---|---|
+| The leader drafted 150 ms after the last certificate, though blocks were late | Each late block made the next one due a hop later, so that lanes could cut anew. No quick block ever made up for that | **Arrears** |
+| A tenth of the nodes held the block to be due 50 to 200 ms later than the rest, and cut as late | Each counted from when it had applied the last block | Lateness counts from the certificate |
+| With all up, the leader drafted at 160 ms in most blocks | One late lane of 150 earned the whole wait, which went by what the block costs one core | That cost is divided by the cores |
+| In every other block, half of the nodes had the batches only after 300 to 500 ms. The last came from one column, in all regions | That column had a lane which relayed for 10 to 14 peers. It sent up to 670 Mbit/s, and its own cut waited behind that | **Crowded relays** shed subscribers |
+| At every 32nd height all nodes changed relays, and the next blocks took up to 1.4 s | Each change brings some batches twice | No new deal while blocks are heavy |
+| After a slow lane's batch, 30 to 80 nodes replaced a relay | A stand-in that happened to have it first | Only the second time within four heights |
+| A round ended 64 to 73 ms after its deciding vote was signed, where the wire needs 41 | Each relay gathered for up to 33 ms, and hurried only once it had a quorum, which lay in the other relays | **Stragglers** write to all, and relays hurry sooner |
+
+### Arrears
+
+Lanes tick on a fixed schedule, and a late block does not move it. The next leader drafts at the certificate, from cuts that have had longer to arrive and be verified. So that block is quicker, and the chain catches up.
+The leader's wait for lanes thereby leaves the cycle too.
+
+- It holds up to a third of a block. Beyond that the schedule slips, and from two thirds on a late block is followed by a new cut, as before. The first form owed a third however late a block was.
+  With blocks of 1.15 s, payments then waited a block longer, and a busy node's credit ran out.
+- The two fade into each other, since nodes that fell on both sides of a threshold would disagree by half a block.
+- A committee with no relays and light blocks still cuts anew. There a cut is cheap, and [lying lanes](bugs/empty-cut-ahead.md) would delay more payments without it.
+
+[An earlier try](broadcast.md#the-silent-waves) at this gained about as often as it lost. It had no bound, and its lanes counted from their own commits.
+
+### Crowded relays
+
+Subscribers deal the relays among themselves, each by its own view, and the first stand-in to answer keeps whoever called it. Only a relay knows how many it has. So it sends `Crowded` to those beyond its places,
+and serves them until they have left. They try another member of the column, or take it directly, which spreads its bytes over all its lanes. A relay of 0.4.1 says nothing, and a subscriber of 0.4.1 is not told.
+
+### Stragglers
+
+While a quorum needs four fifths of the live weight, a validator that votes after half of the weight writes to everyone. And a relay sends at once if what it lacks for a quorum could all be waiting in relays.
+With all up that second rule cost nine more messages a block in a committee of 64, so it has the same condition.
+
+A relay also divides its gathering by its cores, and sends as soon as it has 256 KiB of batches. At 64 KiB it sent a tenth more messages of batches.
+
+## When a wave dies
+
+| What a trace of the simulator showed | Change |
+|---|---|
+| A dead leader was skipped after 1.3 to 2.4 s, since its timeout allows three times what the waiting batches cost | Nodes call it shortly before the plain timeout. Its vote thread answers whatever it has to do, so one that does not gets no time for work |
+| A node waited 600 ms for one slow relay, or 150 ms for the marks of far lanes, while its neighbours had prepared | **Early pulls:** once its batches have stopped coming for 30 ms, it may pull half as many as there are preparers. The lane is blamed only if its own copy never comes |
+| A dead relay was given 300 ms | The cost in that wait is divided by the cores |
+
+## What it gains
+
+These are single predictions of `power-cut` with 150 validators. The cut meets different leaders in each, and clients that leave dead entry nodes make most of the tail, so they show little.
+
+| | Blocks a second: before; after | Longest gap, ms | p99, ms |
+|---|---|---|---|
+| 10,000 lattice payments a second, four cores, a tenth of the hosts crowded | 1.12; 1.12 to 1.25 | 1,733; 1,077 to 1,347 | 5,351; 4,584 to 4,899 |
+| The same without early pulls | 1.00 | 1,555 | 6,942 |
+| 3,000 lattice payments a second, one core | 1.75; 1.88 | 918; 980 | 1,805; 1,579 |
+
+`arrears`, `stragglers_direct` and `early_pulls` are switches in `KEYTURN_TUNING`, and `cores = 1` gives the waits of one core, so that machines can compare them.
