@@ -50,6 +50,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [version-5-types](version-5-types.md) | A reference is used once, for ever: the log, the floor, and room for assets and holds |
 | [clearing-ledger](clearing-ledger.md) | Assets, holds and atomic bulks: every movement is a listed transfer, and nothing is undone |
 | [version-6](version-6.md) | Seven corrections that only execution can make, with no new encoding |
+| [closing](closing.md) | How nodes enforce closure: passes that prove every key, link keys, and what a submission may tell |
 | [version-7](version-7.md) | Credit transfers, the register and closure: what goes into an order, what goes beside it, and why |
 | [narrow-pages](narrow-pages.md) | A plain account takes 185 bytes of memory in place of 267, and SHA-256 bounds execution |
 | [key-files](key-files.md) | Long keys are written once, a join resumes, and a large state loads on all workers |

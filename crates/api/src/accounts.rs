@@ -107,6 +107,11 @@ pub struct StandingsQuery {
 impl StandingsQuery {
     /// So many fit the 8 KB that proxies usually allow a request's first line.
     pub const MAX_IDS: usize = 100;
+
+    /// No keys give its one id, so anyone may ask this. The answer shows only that the node is current.
+    pub fn of_nobody() -> Self {
+        Self { ids: AccountId::default().to_string() }
+    }
 }
 
 /// Those of some receivers that a payer should know about. It is the node's word, with no proof.
@@ -205,6 +210,18 @@ pub struct Supply {
     #[serde(default)]
     pub assets: Vec<AssetRecord>,
     /// From protocol version 5: the proof of each asset's terms and supply, and the header that it leads to.
+    #[schema(value_type = Option<String>)]
+    pub proof: Option<Encoded<AssetsProof>>,
+    #[schema(value_type = Option<String>)]
+    pub header: Option<Encoded<Header>>,
+}
+
+/// Each asset's terms and supply, which tell nothing about any account.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Assets {
+    /// Their `suites` are empty.
+    pub assets: Vec<AssetRecord>,
+    /// As in [`Supply`].
     #[schema(value_type = Option<String>)]
     pub proof: Option<Encoded<AssetsProof>>,
     #[schema(value_type = Option<String>)]

@@ -103,6 +103,9 @@ pub enum ErrorCode {
     StaleMessageKey,
     /// The sender has all the open holds for which there is room. Send the same bytes again later.
     NoRoomForHold,
+    /// The network is closed, and this is not for the caller to see. The status is 401 if the request
+    /// has no valid token: get one for a pass, and ask again.
+    NotPermitted,
 }
 
 impl ErrorCode {
@@ -130,6 +133,7 @@ impl ErrorCode {
             | Self::NotDated
             | Self::CreatedAhead
             | Self::LastingLimit => 400,
+            Self::NotPermitted => 403,
             Self::NotFound => 404,
             Self::MethodNotAllowed => 405,
             Self::Timeout => 408,

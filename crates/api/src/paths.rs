@@ -9,6 +9,9 @@ pub const NETWORK: &str = "/v1/network";
 /// [`Genesis`](keyturn_chain::Genesis), as in `genesis.json`. It answers in every state.
 pub const GENESIS: &str = "/v1/genesis";
 
+/// `POST` a [`TokenRequest`](crate::TokenRequest) for a [`Token`](crate::Token).
+pub const TOKENS: &str = "/v1/tokens";
+
 /// `POST` a [`Submission`](crate::Submission) in JSON. Or `POST` a `Vec<Transfer>` in binary, and
 /// read frames of [`Progress`](crate::Progress).
 pub const TRANSFERS: &str = "/v1/transfers";
@@ -44,6 +47,8 @@ pub const REGISTER: &str = "/v1/register";
 pub const ENVELOPES: &str = "/v1/accounts/{id}/envelopes";
 /// `POST` a `Vec<Fact>` for an optional [`FactProofs`](crate::FactProofs), both in binary.
 pub const FACTS: &str = "/v1/facts";
+/// [`Assets`](crate::Assets).
+pub const ASSETS: &str = "/v1/assets";
 /// [`Supply`](crate::Supply).
 pub const SUPPLY: &str = "/v1/supply";
 

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use borsh::BorshDeserialize;
 use keyturn_api::{ErrorCode, Health, HistoryKind, STRANDED, Span, Status, paths};
 use keyturn_chain::{Body, Certificate, Genesis, Handover, HeaderRun, Height, Witnesses};
-use keyturn_client::{Error, Node};
+use keyturn_client::{Error, Node, Passes};
 use keyturn_crypto::Hash;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
@@ -146,8 +146,14 @@ impl NodeSource {
     /// Asks the node at `url` for its status, and fails at once if it cannot be reached. After that,
     /// each request is repeated for up to `timeout` while the node is busy, catching up or away.
     pub fn connect(url: &str, timeout: Duration) -> Result<Self, Error> {
+        Self::connect_as(url, Passes::default(), timeout)
+    }
+
+    /// As [`Self::connect`], with the pass of a validator or a reader, which a closed network asks for.
+    pub fn connect_as(url: &str, passes: Passes, timeout: Duration) -> Result<Self, Error> {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build();
-        let (node, requests) = (Node::new(url)?, Semaphore::new(MAX_REQUESTS));
+        let (node, requests) =
+            (Node::with_passes(url, passes, None)?, Semaphore::new(MAX_REQUESTS));
         let runtime = runtime.map_err(|error| Error::Unreachable {
             node: node.url().to_owned(),
             cause: error.to_string(),

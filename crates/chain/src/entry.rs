@@ -295,6 +295,12 @@ impl Order {
         std::iter::once(self.sender).chain(others).filter(|account| *account != Hold::CHAIN)
     }
 
+    /// Whether it gives `account` an entry if it has `outcome`, or is that account's own.
+    pub fn concerns(&self, account: &AccountId, outcome: Outcome) -> bool {
+        self.sender == *account
+            || self.parties(outcome).iter().flatten().any(|(party, _)| party == account)
+    }
+
     /// Who gets an entry if it has `outcome`, in order.
     fn parties(&self, outcome: Outcome) -> [Option<(AccountId, Role)>; 3] {
         let has_own = match self.action {

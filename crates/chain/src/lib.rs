@@ -36,6 +36,7 @@ mod long;
 pub mod merkle;
 mod message;
 mod page;
+pub mod pass;
 mod proof_file;
 mod ratchet;
 mod receipt;

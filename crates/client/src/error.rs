@@ -19,6 +19,11 @@ pub enum Error {
     Unreachable { node: String, cause: String },
     #[error("{node} refuses access with status {status}; check the user and password in its URL")]
     Unauthorized { node: String, status: u16 },
+    #[error(
+        "the network is closed, and no pass is sent to {0}, since anyone on the way could use it. Give \
+         the node's https URL"
+    )]
+    PassInTheClear(String),
     /// The node's own word, which proves nothing.
     #[error("{node} answered: {error}")]
     Api { node: String, error: ApiError },
@@ -172,6 +177,7 @@ impl Error {
     pub fn api_code(&self) -> Option<ErrorCode> {
         match self {
             Self::Api { error, .. } => Some(error.code),
+            Self::PassInTheClear(_) => Some(ErrorCode::NotPermitted),
             Self::Mixed { transient, is_lone: true, .. } => transient.api_code(),
             Self::Mixed { wrong, .. } => wrong.api_code(),
             _ => None,
@@ -188,12 +194,18 @@ impl Error {
     pub fn is_unproved(&self) -> bool {
         matches!(self, Self::Unreachable { .. } | Self::Unauthorized { .. } | Self::Api { .. })
             || matches!(self, Self::BadAnswer { .. } | Self::Mixed { .. } | Self::Stale { .. })
+            || matches!(self, Self::PassInTheClear(_))
     }
 
     /// Whether a payment that was refused with it is proved never to take effect as it was signed.
     /// After any other refusal it is in doubt, and safe to repeat under the same reference.
     pub fn is_proved_end(&self) -> bool {
         matches!(self, Self::Expired { .. } | Self::Voided | Self::TooOld)
+    }
+
+    /// Whether a closed network does not show this to the caller.
+    pub fn is_not_permitted(&self) -> bool {
+        self.api_code() == Some(ErrorCode::NotPermitted)
     }
 
     /// Whether no node that was asked has the old blocks.
@@ -277,7 +289,7 @@ impl Error {
         match self {
             Self::BadUrl(_) | Self::NoNodes => 0,
             Self::Unreachable { .. } => 1,
-            Self::Unauthorized { .. } => 2,
+            Self::Unauthorized { .. } | Self::PassInTheClear(_) => 2,
             Self::Api { error, .. } if error.code.status() >= 500 => 2,
             Self::Api { error, .. } if error.code == ErrorCode::NotFound => 3,
             Self::Api { .. } | Self::Reused { .. } | Self::Stale { .. } => 4,
@@ -317,6 +329,7 @@ impl Error {
             Self::Claimed => "undecided",
             Self::Unreachable { .. } | Self::LoneDenial { .. } => "unreachable",
             Self::Unauthorized { .. } => "unauthorized",
+            Self::PassInTheClear(_) => "not_permitted",
             Self::Repeats | Self::Respelt { .. } => "conflict",
             Self::Withdrawn | Self::Busy => "busy",
             Self::Late => "undecided",

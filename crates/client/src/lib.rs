@@ -24,6 +24,7 @@ mod light;
 mod log;
 mod lookup;
 mod member;
+mod passes;
 mod past;
 mod pay;
 mod payer;
@@ -36,13 +37,14 @@ mod wallet;
 
 pub use error::{Error, Result};
 pub use fate::{Absence, Dating, Fate};
-pub use http::{Frames, Node};
+pub use http::{Frames, Node, NodeName};
 pub use keyturn_names::ReferenceText;
 pub use light::{
     Commits, Cursor, Following, HoldState, Incoming, Light, Notice, Options, Standing, Statement,
     Survey,
 };
 pub use lookup::Lookup;
+pub use passes::{Passes, Passholder, each_alone};
 pub use past::{Attempt, EarlierOrders, History, Point, ProvedState, Search, Signed, UsedNames};
 pub use pay::{
     Attempts, Counts, Form, Letter, Name, OnResult, Paid, PayOptions, Payment, Teller, Together,

@@ -1,12 +1,13 @@
 //! A method for each route of the API.
 
+use itertools::Itertools;
 use keyturn_api::paths::{self, fill};
 use keyturn_api::{
     AccountRecord, AncestryQuery, AncestryRecord, BlockRecord, Commit, CommitQuery, ControlRecord,
     ControlSubmission, Encoded, EnvelopeQuery, Envelopes, FactProofs, FollowQuery, HandoverDiffs,
     HandoverQuery, Handovers, Health, JointProgress, LogProofs, NextCommittee, Progress,
-    ScheduleReport, SentPage, SentQuery, StatementQuery, StatementRecord, Status, Supply,
-    TransferRecord, Validators,
+    ScheduleReport, SentPage, SentQuery, Standings, StandingsQuery, StatementQuery,
+    StatementRecord, Status, Supply, TransferRecord, Validators,
 };
 use keyturn_chain::control::Control;
 use keyturn_chain::{
@@ -24,6 +25,11 @@ impl Node {
     /// Passes if the node is caught up and sees commits.
     pub async fn ready(&self) -> Result<()> {
         self.get::<Health>(paths::READY, &()).await.map(drop)
+    }
+
+    /// Passes once the node has confirmed with its peers that it has the newest block.
+    pub async fn confirm_present(&self) -> Result<()> {
+        self.get::<Standings>(paths::STANDINGS, &StandingsQuery::of_nobody()).await.map(drop)
     }
 
     pub async fn genesis(&self) -> Result<Genesis> {
@@ -68,7 +74,7 @@ impl Node {
 
     /// Returns once the node has taken the transfers. Their results follow in the stream.
     pub async fn submit(&self, transfers: &[&Transfer]) -> Result<Frames<Progress>> {
-        self.post_for_frames(paths::TRANSFERS, encode(transfers)).await
+        self.post_orders(paths::TRANSFERS, encode(transfers), || senders(transfers)).await
     }
 
     /// As [`Self::submit`], with an answer that is far smaller and quicker to verify.
@@ -77,7 +83,7 @@ impl Node {
         transfers: &[&Transfer],
     ) -> Result<Frames<JointProgress>> {
         let path = format!("{}?joint_proofs=true", paths::TRANSFERS);
-        self.post_for_frames(&path, encode(transfers)).await
+        self.post_orders(&path, encode(transfers), || senders(transfers)).await
     }
 
     pub async fn transfer(&self, id: TransferId) -> Result<TransferRecord> {
@@ -163,4 +169,8 @@ impl Node {
     pub async fn control(&self, control: Control) -> Result<ControlRecord> {
         self.post(paths::CONTROLS, &ControlSubmission { control: Encoded(control) }).await
     }
+}
+
+fn senders(transfers: &[&Transfer]) -> Vec<AccountId> {
+    transfers.iter().map(|it| it.order.sender).unique().take(keyturn_api::MAX_TOKENS).collect()
 }

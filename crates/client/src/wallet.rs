@@ -3,6 +3,7 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use itertools::{Itertools, iproduct};
@@ -17,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Duration, Instant, sleep};
 
 use crate::light::off_thread;
-use crate::{EarlierOrders, Error, Light, Notice, Payer, Result, Search, Signed};
+use crate::{EarlierOrders, Error, Light, Notice, Passholder, Payer, Result, Search, Signed};
 
 const ACCOUNT_FILE: &str = "account.json";
 /// An empty file. It shows that the wallet has made later keys, also if those are in a token.
@@ -216,6 +217,7 @@ impl Wallet {
     /// The account with its current keys. A key file with a flipped bit may read as another key, so
     /// the error names every file.
     pub async fn payer(&self, light: &Light) -> Result<Payer> {
+        light.passes().add(self.passholder());
         let wallet = self.clone();
         if let Some(holders) = self.holders.clone() {
             let owner = light.paying_account(self.id).await?.0.account.keys;
@@ -229,6 +231,21 @@ impl Wallet {
         let paths = key_dir(&self.directory)?.paths()?;
         let held = paths.iter().map(|path| path.display()).join(", ");
         Err(Error::MissingKey(format!("{cause}. These files hold other keys: [{held}]")))
+    }
+
+    /// Its account, for [`Light::passes`]. Its keys are read only if a node asks for a pass.
+    pub fn passholder(&self) -> Passholder {
+        let wallet = self.clone();
+        Passholder::with_keys(Some(self.id), move || {
+            let holders = wallet.holders.iter().flat_map(|all| all.iter());
+            let others =
+                Vec::from_iter(holders.filter_map(|it| it.keyring().ok()).flat_map(|it| it.0));
+            match wallet.keyring() {
+                Ok(Keyring(own)) => Ok(Keyring([others, own].concat())),
+                Err(error) if others.is_empty() => Err(error),
+                Err(_) => Ok(Keyring(others)),
+            }
+        })
     }
 
     /// A wallet that cannot be read is left out, since the others may be enough.
@@ -314,6 +331,7 @@ impl Payer {
         id: AccountId,
         keyring: &Keyring,
     ) -> Result<Self> {
+        light.passes().add_copy(id, keyring.clone());
         let account = light.paying_account(id).await?.0.account;
         let signer = keyring.signer(require_sole(&account.keys)?);
         let remedy = "restore the wallet's keys/ from a backup that is newer than its last rekey";
@@ -325,6 +343,7 @@ impl Payer {
 /// Refuses an `owner` with a holder whom its own account, or that of `owner`, has since replaced. A copy
 /// of `account.json` does not show that, and the keys may have been replaced since they were stolen.
 pub async fn require_unreplaced(light: &Light, owner: &Owner) -> Result<()> {
+    let is_hidden = AtomicBool::new(false);
     let check = async |(first, id): (Owner, AccountId)| {
         let keeps_all = |now: &Owner| first.holders().iter().all(|it| now.holders().contains(it));
         match patiently(light, id).await {
@@ -332,13 +351,28 @@ pub async fn require_unreplaced(light: &Light, owner: &Owner) -> Result<()> {
             Ok(_) => Err(replaced_by(id)),
             // A holder needs no account of its own.
             Err(error) if error.api_code() == Some(ErrorCode::NotFound) => Ok(()),
+            Err(error) if error.is_not_permitted() => {
+                is_hidden.store(true, Relaxed);
+                Ok(())
+            }
             Err(error) => Err(error),
         }
     };
     let joint = owner.sole().is_none().then(|| owner.clone());
     let holders = owner.holders().iter().cloned().map(Owner::from);
-    let accounts = light.accounts_of(holders.chain(joint)).await?;
-    stream::iter(accounts).map(Ok).try_for_each_concurrent(ACCOUNTS_AT_ONCE, check).await
+    let accounts = match light.accounts_of(holders.chain(joint)).await {
+        Err(error) if error.is_not_permitted() => None,
+        accounts => Some(accounts?),
+    };
+    is_hidden.store(accounts.is_none(), Relaxed);
+    let accounts = stream::iter(accounts.unwrap_or_default());
+    accounts.map(Ok).try_for_each_concurrent(ACCOUNTS_AT_ONCE, check).await?;
+    if is_hidden.load(Relaxed) {
+        let doubt = "the network is closed, so only a validator or a reader can check that no \
+                     holder has replaced these keys. Ask each holder";
+        light.notify(Notice::Warning(doubt.to_owned()));
+    }
+    Ok(())
 }
 
 impl Light {

@@ -8,6 +8,7 @@ mod key_files;
 mod keys;
 mod lock;
 mod purpose;
+mod reader;
 
 use std::fmt;
 use std::path::{Path, PathBuf};
@@ -21,6 +22,7 @@ pub use keys::{
 };
 pub use lock::DirectoryLock;
 pub use purpose::{Purpose, holds_keys, require_no_wallet};
+pub use reader::{ReaderDir, ReaderFile};
 
 /// A file that cannot be used, and why.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

@@ -11,10 +11,11 @@ pub enum Purpose {
     Wallet,
     Home,
     Signer,
+    Reader,
 }
 
 impl Purpose {
-    pub const ALL: [Self; 3] = [Self::Wallet, Self::Home, Self::Signer];
+    pub const ALL: [Self; 4] = [Self::Wallet, Self::Home, Self::Signer, Self::Reader];
 
     /// Whether `dir` holds a file that only a directory of this purpose has.
     pub fn is_of(self, dir: &Path) -> bool {
@@ -22,6 +23,7 @@ impl Purpose {
             Self::Wallet => &["account.json"],
             Self::Home => &["config.toml", "signer.json", "data/signing.record"],
             Self::Signer => &["signing.record", "signing.copy", "fingerprints.json", "served.json"],
+            Self::Reader => &[crate::reader::READER_FILE],
         };
         marks.iter().any(|mark| dir.join(mark).symlink_metadata().is_ok())
     }
@@ -56,6 +58,7 @@ impl fmt::Display for Purpose {
             Self::Wallet => "a wallet",
             Self::Home => "a node's home",
             Self::Signer => "a signer's directory",
+            Self::Reader => "a reader's directory",
         })
     }
 }

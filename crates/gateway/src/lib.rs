@@ -16,7 +16,6 @@ mod refusal;
 mod routes;
 mod secret;
 mod times;
-mod tls;
 mod token;
 mod waiting;
 pub mod wire;
@@ -44,8 +43,8 @@ use self::readiness::Readiness;
 use self::refusal::{Answer, Refusal};
 pub use self::secret::Secret;
 use self::times::Times;
-pub use self::tls::read_tls;
 pub use self::token::{Token, Tokens};
+pub use keyturn_serve::tls::read_tls;
 
 /// Room for all the payments that a teller takes, so that a caller hears "busy" before it loses its
 /// connection.

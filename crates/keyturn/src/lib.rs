@@ -11,6 +11,7 @@ pub mod network;
 pub mod operator;
 pub mod output;
 mod party;
+mod passes;
 mod paying;
 mod running;
 mod setting;

@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use keyturn_chain::{AccountId, Height};
-use keyturn_client::{AccountFile, Client, Light, Payer, Search, Teller, Wallet};
+use keyturn_client::{AccountFile, Client, Light, Passholder, Payer, Search, Teller, Wallet};
 use keyturn_crypto::{Keyring, MemberSecret, Signer};
+use keyturn_files::Purpose;
 use keyturn_files::files::directory_of;
 use keyturn_payments::Error;
 
@@ -37,7 +38,32 @@ impl FromStr for Party {
 }
 
 impl Party {
+    /// For an account that the command acts for or asks about, and so speaks for in a closed network.
     pub fn id(&self, roots: &Roots) -> Result<AccountId> {
+        let id = self.id_alone(roots)?;
+        self.passholder(roots)?.into_iter().for_each(|holder| roots.passes.add(holder));
+        Ok(id)
+    }
+
+    /// `None` unless it is a wallet or a test account. It reads no keys yet.
+    pub fn passholder(&self, roots: &Roots) -> Result<Option<Passholder>> {
+        if let Self::Test(index) = self {
+            let signer = test_signer(roots, *index)?;
+            let id = AccountId::of(&signer.keys());
+            return Ok(Some(Passholder::with_signers(Some(id), move || Ok(vec![signer.clone()]))));
+        }
+        let Some(dir) = self.wallet().filter(|dir| Purpose::Wallet.is_of(dir)) else {
+            return Ok(None);
+        };
+        let (id, dir) = (Wallet::open(dir)?.id, dir.to_owned());
+        Ok(Some(Passholder::with_keys(Some(id), move || {
+            let unsigned = |error| keyturn_client::Error::Unsigned(format!("{error:#}"));
+            open_wallet(&dir).map_err(unsigned)?.keyring()
+        })))
+    }
+
+    /// For anyone else, such as a receiver.
+    pub fn id_alone(&self, roots: &Roots) -> Result<AccountId> {
         match self {
             Self::Id(id) => Ok(*id),
             Self::Test(index) => Ok(AccountId::of(&test_signer(roots, *index)?.keys())),

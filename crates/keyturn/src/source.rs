@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use keyturn_chain::{
     Checkpoint, CheckpointStatus, Checkpoints, Genesis, Header, ProofFile, Support, Trust,
 };
-use keyturn_client::{Light, Notice, Options};
+use keyturn_client::{Light, Notice, Options, Passes};
 use keyturn_files::{AnchorFile, CheckpointFile};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -19,6 +19,7 @@ use crate::failure::{BAD_INPUT, Result, TIMEOUT, USAGE, WithCode, code_of, failu
 use crate::files;
 use crate::network::{Network, node_urls};
 use crate::output::{Report, progress};
+use crate::passes::As;
 use crate::running::block_on;
 use crate::setting::Setting;
 use crate::test_accounts::TestAccounts;
@@ -29,7 +30,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
 
 /// What a verifier takes on trust.
-#[derive(Debug, clap::Args)]
+#[derive(Debug, Default, clap::Args)]
 #[command(next_help_heading = "Network")]
 pub struct Roots {
     /// The network's genesis file
@@ -42,6 +43,9 @@ pub struct Roots {
     /// (a genesis.checkpoint beside genesis.json counts too)
     #[arg(long, value_name = "CHECKPOINT", env = "KEYTURN_CHECKPOINT")]
     checkpoint: Option<String>,
+    /// Those of the wallets that the command acts for or asks about.
+    #[arg(skip)]
+    pub passes: Passes,
     #[arg(skip)]
     read_genesis: Box<OnceLock<(PathBuf, Genesis)>>,
     #[arg(skip)]
@@ -57,6 +61,8 @@ pub struct Source {
     #[arg(long = "node", value_name = "URL", env = "KEYTURN_NODES", value_delimiter = ',')]
     #[arg(hide_env_values = true)]
     nodes: Vec<Setting<String>>,
+    #[command(flatten)]
+    who: As,
     /// Take the newest state that any node proves, even if that node sees no commits
     #[arg(long)]
     allow_stale: bool,
@@ -259,6 +265,7 @@ impl Source {
             allow_stale: self.allow_stale,
             allow_pruned_references: self.allow_pruned_references,
             earlier_checkpoints: Vec::from_iter(earlier),
+            passes: self.who.passes(&self.roots)?,
             on_notice,
             ..Options::default()
         };
@@ -370,6 +377,11 @@ fn explain(light: &Light, error: anyhow::Error) -> anyhow::Error {
              and give a checkpoint that you trust",
             anchor.display()
         ),
+        // A script may take "not found" to mean that it must pay again.
+        ("not_found", _) if format!("{error:#}").contains(keyturn_api::OR_ANOTHERS) => {
+            return failure("not_permitted", format_args!("{error:#}"));
+        }
+        ("not_permitted", _) => "--as names whose pass is used".to_owned(),
         _ => return error,
     };
     failure(&code_of(&error), format_args!("{error:#}; {advice}"))

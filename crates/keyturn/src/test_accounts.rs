@@ -1,8 +1,9 @@
 //! A test network's funded accounts, whose keys all derive from one seed file.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use keyturn_chain::{AccountId, Format};
+use keyturn_client::{Passes, Passholder, each_alone};
 use keyturn_crypto::{Domain, Hash, MemberSecret, Scheme, SecretKey, Signer, Suite};
 use serde::{Deserialize, Serialize};
 
@@ -19,11 +20,14 @@ pub struct TestAccounts {
     format: Format,
     seed: Hash,
     pub count: u64,
+    /// That of its network, if it was read from there.
+    #[serde(skip)]
+    directory: Option<PathBuf>,
 }
 
 impl TestAccounts {
     pub fn new(seed: [u8; 32], count: u64) -> Self {
-        Self { format: Format, seed: Hash(seed), count }
+        Self { format: Format, seed: Hash(seed), count, directory: None }
     }
 
     /// Accounts from a fresh random seed.
@@ -32,7 +36,8 @@ impl TestAccounts {
     }
 
     pub fn read(directory: &Path) -> Result<Self> {
-        files::read_json(&directory.join(SEED_FILE), "a seed file of test accounts")
+        let read = files::read_json(&directory.join(SEED_FILE), "a seed file of test accounts")?;
+        Ok(Self { directory: Some(directory.to_owned()), ..read })
     }
 
     pub fn write(&self, directory: &Path) -> Result<()> {
@@ -46,6 +51,24 @@ impl TestAccounts {
 
     pub fn id(&self, index: u64) -> AccountId {
         AccountId::of(&self.signer(index).keys())
+    }
+
+    /// The keys of the reader that a closed test network begins with.
+    pub fn reader(&self) -> Signer {
+        let seed = Hash::of(Domain::new("keyturn/1/test-reader"), &self.seed);
+        SecretKey::from_seed(Scheme::ML_DSA_65, &seed.0).into()
+    }
+
+    /// For a client that speaks for all the accounts: those of that reader, and of the first validator,
+    /// since a network that was closed later has no such reader.
+    pub fn passes(&self) -> Passes {
+        let (own, passes) = (self.clone(), Passes::default());
+        passes.only(Passholder::with_signers(None, move || {
+            let home = own.directory.as_ref().map(|dir| crate::localnet::home_in(dir, 0));
+            let keyring = home.and_then(|home| home.keys().ok()?.keyring().ok());
+            Ok([vec![own.reader()], each_alone(keyring.unwrap_or_default())].concat())
+        }));
+        passes
     }
 
     pub fn member_secret(&self, index: u64) -> MemberSecret {

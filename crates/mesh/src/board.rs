@@ -1,14 +1,17 @@
 //! What the mesh and the node's other threads leave for each other. The mesh looks once a tick.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_api::Absence;
-use keyturn_chain::ValidatorId;
+use keyturn_chain::pass::Outlook;
+use keyturn_chain::{Committee, ValidatorId};
 use keyturn_crypto::{Keys, ProtocolVersion};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
-use crate::PeerAddress;
+use crate::{LinkKeys, PeerAddress};
 
 /// In place of an [`Absence`]: it votes, but cannot sign with a key that it has registered. Earlier
 /// releases pass over the code of a validator that they see voting.
@@ -53,6 +56,14 @@ pub struct Board {
     pub learned: Mutex<Option<BTreeMap<ValidatorId, PeerAddress>>>,
     /// From the mesh: where nodes were last seen that say they lack a member's keys, as its standbys do.
     pub standbys: Mutex<Standbys>,
+    /// From the mesh, from its start on: the newest committee.
+    pub committee: RwLock<Option<Arc<Committee>>>,
+    /// From the mesh: whether the network is closed, and no peer lets this node read it.
+    pub is_shut_out: AtomicBool,
+    /// To the mesh: what the ledger tells about who may read a closed network.
+    pub outlook: Mutex<Option<Outlook>>,
+    /// To the mesh, when they have changed.
+    pub link_keys: Mutex<Option<Vec<LinkKeys>>>,
     /// To the mesh: what keeps this node from voting.
     pub trouble: Mutex<Option<Absence>>,
     /// To the mesh: whether it cannot sign with a key that its validator has registered.

@@ -4,8 +4,9 @@ use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use keyturn_chain::pass::KeyProof;
 use keyturn_chain::{Format, Height, ValidatorId, decode};
-use keyturn_crypto::Hash;
+use keyturn_crypto::{Hash, Keys, Signatures};
 use keyturn_protocol::{Cargo, Consensus, Dialect, Item, Message, Want};
 
 use super::board::Condition;
@@ -52,6 +53,15 @@ pub enum Signal {
     Join([u8; 32]) = 15,
     /// All further votes of the sender come on that connection.
     Moved = 16,
+    /// From dialect 5 on: the network is closed, and this is whether the receiver gets more than its
+    /// public part. It asks for the receiver's [link keys](super::clearance).
+    Closed {
+        may_read: bool,
+    } = 20,
+    /// With their signatures on this end of the link.
+    LinkKeys(Keys, Signatures) = 21,
+    /// For the last of those.
+    Warrant(KeyProof) = 22,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -118,6 +128,7 @@ pub struct Encoded {
     pub(super) is_request: bool,
     pub(super) dialect: Dialect,
     pub(super) goes_with_votes: bool,
+    pub(super) is_confidential: bool,
 }
 
 impl Encoded {
@@ -145,7 +156,14 @@ impl Encoded {
                 | Message::Consensus(Consensus::Want(Want::Block(..) | Want::Batches(_)))
         );
         let (dialect, goes_with_votes) = (message.dialect(), message.goes_with_votes());
-        Self { is_request, dialect, goes_with_votes, ..Self::with(message, precedence) }
+        let is_confidential = message.is_confidential();
+        Self {
+            is_request,
+            dialect,
+            goes_with_votes,
+            is_confidential,
+            ..Self::with(message, precedence)
+        }
     }
 
     /// Sends `value` in a message's place, whether or not it is one.
@@ -178,6 +196,7 @@ impl Encoded {
             is_request: false,
             dialect: Dialect::Four,
             goes_with_votes: false,
+            is_confidential: false,
         }
     }
 

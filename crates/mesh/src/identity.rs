@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::pass::{Outlook, Overseer, Overseers};
 use keyturn_chain::{Committee, Genesis, ValidatorId};
 use keyturn_crypto::{
     Domain, Hash, Keyring, Keys, Retired, Signable, Signatures, Signer, try_signing,
 };
 
+use super::clearance::LinkKeys;
 use super::directory::{Announcement, Whereabouts};
 use super::fault::Fault;
 use super::limits::{GRACE_TICKS, RECENT_COMMITTEES};
@@ -66,7 +68,10 @@ pub struct Credentials {
     /// the next committee can try all of its links before it accepts. A replacement's earn only a
     /// guest's place of its own, and the members' addresses, since the old keys may still vote.
     pub(super) new_seats: BTreeMap<ValidatorId, Keys>,
-    /// Rises whenever the committees or the new seats change.
+    outlook: Option<Outlook>,
+    /// This node's own, and a number that rises when they change.
+    pub(super) link_keys: (u64, Vec<LinkKeys>),
+    /// Rises whenever the committees, the new seats or the outlook change.
     edition: u64,
 }
 
@@ -88,6 +93,8 @@ impl Credentials {
             network: genesis.hash(),
             committees,
             new_seats: BTreeMap::new(),
+            outlook: None,
+            link_keys: Default::default(),
             edition: 0,
         }
     }
@@ -102,6 +109,19 @@ impl Credentials {
     pub(super) fn set_new_seats(&mut self, new_seats: BTreeMap<ValidatorId, Keys>) {
         self.new_seats = new_seats;
         self.edition += 1;
+    }
+
+    pub(super) fn set_outlook(&mut self, outlook: Outlook) {
+        self.edition += u64::from(self.outlook.as_ref() != Some(&outlook));
+        self.outlook = Some(outlook);
+    }
+
+    pub(super) fn edition(&self) -> u64 {
+        self.edition
+    }
+
+    pub(super) fn overseers(&self) -> Overseers<'_> {
+        Overseers { committee: self.newest(), outlook: self.outlook.as_ref() }
     }
 
     /// The newest committee's members, and the newcomers of the pending proposal.
@@ -216,6 +236,11 @@ impl Identity {
     /// The validator whose keys of any recent committee it proved.
     pub fn recent_validator(&self) -> Option<ValidatorId> {
         self.proved.as_ref().map(|(validator, _)| *validator)
+    }
+
+    /// The same with those keys, which earn nothing in a closed network unless they are current.
+    pub fn as_overseer(&self) -> Option<Overseer> {
+        self.proved.as_ref().map(|(id, keys)| Overseer::Validator(*id, keys.fingerprint()))
     }
 
     /// The same, if those keys have a post-quantum scheme that is not `retired`.

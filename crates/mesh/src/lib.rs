@@ -10,6 +10,7 @@ mod apart;
 mod board;
 mod budget;
 mod channel;
+mod clearance;
 mod counters;
 pub mod descriptors;
 mod dialer;
@@ -53,6 +54,7 @@ pub use address::{AddressError, PeerAddress};
 pub use apart::{DataLinks, VoteLinks};
 pub use board::{Board, Condition, Contact, Standbys};
 use budget::Rations;
+pub use clearance::LinkKeys;
 pub use counters::Counters;
 use descriptors::Descriptors;
 use dialer::{Dialer, FIRST_TARGET};
@@ -204,6 +206,7 @@ impl Mesh {
             incoming: Vec::new(),
             news: Vec::new(),
         };
+        *mesh.board.committee.write() = Some(mesh.credentials.newest().clone().into());
         mesh.retarget();
         mesh.reroute();
         Ok(mesh)
@@ -226,6 +229,7 @@ impl Mesh {
     pub fn extend_schedule(&mut self, committees: impl IntoIterator<Item = Committee>) {
         let were_void = process::are_keys_void(self.credentials.newest().retired());
         committees.into_iter().for_each(|committee| self.credentials.push(committee));
+        *self.board.committee.write() = Some(self.credentials.newest().clone().into());
         let retired = self.credentials.newest().retired();
         if !were_void && process::are_keys_void(retired) {
             // These are known by a retired key alone. They come back under other names.

@@ -13,6 +13,7 @@ use mio::{Registry, Token};
 use super::board::Condition;
 use super::budget::Budget;
 use super::channel::{Channel, Traffic};
+use super::clearance::Clearance;
 use super::dialer::{Dialer, Origin, TargetId};
 use super::directory::Announcement;
 use super::fault::Fault;
@@ -79,6 +80,7 @@ pub struct Session {
     pub own_keys: Option<Hash>,
     pub pulse: Pulse,
     pub identity: Identity,
+    pub clearance: Clearance,
     pub loaders: Loaders,
     /// Set by the peer's hello.
     pub greeting: Option<Greeting>,

@@ -39,6 +39,7 @@ impl Mesh {
         let Some(session) = &mut link.session else { return Ok(()) };
         let end = session.own_end;
         session.identity.try_proof(&self.credentials, end.opposite())?;
+        session.clearance.judge_anew();
         let owed = session.owed_proof(self.prover.as_ref()).cloned();
         let has_changed = link.peer() != before;
         if let Some(prover) = owed {

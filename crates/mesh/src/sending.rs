@@ -42,6 +42,9 @@ impl Mesh {
             if session.dialect < message.dialect || session.loaders.withholds(message) {
                 continue;
             }
+            if message.is_confidential && !session.may_read(&self.credentials) {
+                continue;
+            }
             let place = session.pulse.place_in_broadcast();
             if message.is_request {
                 link.budget.note_request();

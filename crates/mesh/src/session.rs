@@ -4,7 +4,7 @@ use std::mem;
 use std::net::SocketAddr;
 
 use keyturn_chain::Format;
-use keyturn_protocol::Peer;
+use keyturn_protocol::{Message, Peer};
 
 use super::dialer::TargetId;
 use super::fault::Fault;
@@ -77,6 +77,7 @@ impl Mesh {
                 own_keys: proof.as_ref().filter(|_| is_seated).map(|proof| proof.keys),
                 pulse: Pulse::new(round_trip),
                 identity: Identity::default(),
+                clearance: Default::default(),
                 loaders: Loaders::new(mesh.is_loading),
                 greeting: None,
                 done_sent: false,
@@ -135,6 +136,11 @@ impl Mesh {
                 {
                     *promise = Default::default();
                 }
+                if let Message::Request(request) = &mut message
+                    && !session.may_read(&self.credentials)
+                {
+                    request.ask = request.ask.public_part();
+                }
                 link.budget.allowance.check(cargo, bytes)?;
                 self.counters.note_received(&message, bytes);
                 self.news.extend(is_linked.then_some(News::Message(peer, message, bytes)));
@@ -143,6 +149,13 @@ impl Mesh {
             Incoming::Signal(Signal::Invite) => self.on_invited(id)?,
             Incoming::Signal(Signal::Moved) => self.on_peer_moved(id)?,
             Incoming::Signal(Signal::Proof(proof)) => session.identity.keep(proof),
+            Incoming::Signal(Signal::Closed { may_read }) => {
+                link.on_closed(may_read, &self.credentials);
+            }
+            Incoming::Signal(Signal::LinkKeys(keys, proof)) => {
+                session.clearance.on_link_keys(keys, proof);
+            }
+            Incoming::Signal(Signal::Warrant(warrant)) => session.clearance.on_warrant(warrant),
             Incoming::Signal(Signal::Loaded) => link.on_peer_loaded()?,
             Incoming::Signal(Signal::LacksKey(validator)) => link.heard_keyless = validator,
             Incoming::Signal(Signal::Ping) => link.signal(&Signal::Pong),
@@ -232,6 +245,8 @@ impl Mesh {
         session.greeting = Some(Greeting { order: self.hellos, guest, port: hello.port });
         session.loaders.note_peer(hello.is_loading);
         let peer = session.identity.validator().map_or(Peer::Guest(guest), Peer::Validator);
+        session.clearance.judge_anew();
+        self.links.get_mut(&id).ok_or(Fault::Closed)?.exchange_clearance(&self.credentials);
         self.give_up_calls(&called_there);
         self.reroute_peer(peer);
         Ok(())

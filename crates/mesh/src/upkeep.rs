@@ -27,6 +27,7 @@ impl Mesh {
             self.reroute();
         }
         self.gossip();
+        self.keep_clearances();
         let condition = self.board.condition();
         let lacks_key = condition.trouble() == Some(Absence::NoKey);
         let (mut keyless, mut unpaired) = (BTreeSet::new(), Vec::new());
@@ -49,6 +50,7 @@ impl Mesh {
                     .map(|fault| (id, fault)),
             );
             unpaired.extend((self.pairs.is_some() && link.is_due_to_pair()).then_some(id));
+            link.exchange_clearance(&self.credentials);
             link.tell(condition, address, &self.dialer);
             link.tell_keyless(self.credentials.validator.filter(|_| lacks_key));
             keyless.extend(link.keyless_validator(&self.dialer));

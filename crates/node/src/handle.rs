@@ -17,7 +17,7 @@ use parking_lot::RwLock;
 use tokio::sync::{broadcast, watch};
 
 use crate::archive::ArchiveState;
-use crate::runtime::{Command, DiskWatch, Inbox};
+use crate::runtime::{Command, DiskWatch, Inbox, OwnKeys};
 use crate::{Config, Home};
 
 /// The replica as of its last change of standing, height or round.
@@ -53,6 +53,7 @@ pub struct Handle {
     pub(crate) disk: DiskWatch,
     /// The fingerprints of the keys that the node can sign with.
     pub usable_keys: Arc<RwLock<Vec<Hash>>>,
+    pub(crate) own_keys: OwnKeys,
     /// The height of the last vote that its record or its signer's guard had at the start.
     pub(crate) voted_at: Height,
     /// Whether it is a standby: its signer serves another node.

@@ -291,6 +291,26 @@ impl Message {
         }
     }
 
+    /// Whether a closed network sends it only to validators and readers. All that takes a vote connection is
+    /// public: a block there is its header and the hashes of its batches.
+    pub fn is_confidential(&self) -> bool {
+        use Consensus::*;
+        match self {
+            Self::Consensus(Batch(_) | Forward(_)) => true,
+            Self::Consensus(Relayed(items)) => items.iter().any(|item| match item {
+                Item::Batch(_) => true,
+                Item::Draft(..) | Item::Proposal(_) | Item::Vote(_) => false,
+            }),
+            Self::Consensus(Vote(_) | Proposal(_) | Certificate(_) | Block(_) | Draft(_)) => false,
+            Self::Consensus(Inquiry(_) | Answer(_) | Presence { .. } | Feed(_) | Want(_)) => false,
+            Self::Consensus(Holding { .. } | Vouch(_) | Reminder(_) | Lacking(_)) => false,
+            Self::Consensus(Declined(_) | AskMark(_) | Mark(_) | MarkSent(_)) => false,
+            Self::Consensus(Clock { .. } | AskClock { .. } | TimedClock { .. }) => false,
+            Self::Request(_) => false,
+            Self::Response(response) => response.reply.is_confidential(),
+        }
+    }
+
     /// What its sender says that it keeps for good, if it says so.
     pub fn kept_for_good_mut(&mut self) -> Option<&mut keyturn_storage::Stock> {
         let Self::Response(response) = self else { return None };

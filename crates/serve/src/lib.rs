@@ -8,6 +8,7 @@ pub mod process;
 pub mod routes;
 pub mod server;
 mod sharing;
+pub mod tls;
 
 pub use connections::{Charge, Connection, Connections, Owed};
 pub use sharing::{Class, Sharing};

@@ -248,19 +248,21 @@ impl<L: GuardLog> Arbiter<L> {
         grounds: &[u8],
     ) -> Result<Signatures> {
         let allowed = policy::check(Role::Node, keys.suite(), message, grounds)?;
-        self.require_holder(id)?;
+        if allowed.subject != Subject::Reading {
+            self.require_holder(id)?;
+        }
         let is_own_network = self.last_served.is_some_and(|last| last.network == allowed.network);
         ensure!(
             is_own_network,
             Reason::WrongValidator.because("the statement is for another network")
         );
-        self.has_signed = true;
+        self.has_signed |= allowed.subject != Subject::Reading;
         match allowed.subject {
             Subject::Vote(statement, warrant) => {
                 return self.guard.sign((statement, warrant), message, keys);
             }
             Subject::Notice(word) => self.guard.allow_notice(word)?,
-            Subject::Other => {}
+            Subject::Reading | Subject::Other => {}
         }
         Ok(keys.sign_encoded(message)?)
     }

@@ -25,6 +25,21 @@ struct Connection {
     has_failed_to_sign: AtomicBool,
 }
 
+/// A connection of its own, on which a node that need not be served gets the keys for its passes and its
+/// link keys.
+#[derive(Clone)]
+pub struct KeyLister(Client);
+
+impl KeyLister {
+    pub fn new(credential: Credential) -> Self {
+        Self(Client::for_commands(credential))
+    }
+
+    pub fn keyring(&self) -> Result<Keyring> {
+        self.0.keyring_and_doubts().map(|(keyring, _)| keyring)
+    }
+}
+
 impl Client {
     pub fn for_commands(credential: Credential) -> Self {
         Self::new(credential, Duration::from_secs(30), true)

@@ -38,6 +38,7 @@ mod tests;
 mod token;
 
 pub use arbiter::{Arbiter, Claim, FIRST_PATIENCE, LEASE, Served, Verdict};
+pub use client::KeyLister;
 pub use credential::{Credential, OPERATOR_CREDENTIAL_VARIABLE, Role};
 pub use guard::{Guard, GuardLog, Guarded};
 pub use keyturn_consensus::Guarding;

@@ -24,6 +24,8 @@ pub struct Allowed {
 pub enum Subject {
     Vote(Statement, Warrant),
     Notice(Word),
+    /// It lets someone read a closed network, which any node of the validator may, served or not.
+    Reading,
     Other,
 }
 
@@ -55,6 +57,10 @@ fn allow(role: Role, suite: Suite, message: &[u8], grounds: &[u8]) -> Result<All
             Role::Node
         }
         b"answer" | b"link" | b"address" | b"ready" => Role::Node,
+        b"pass" | b"link-keys" => {
+            subject = Subject::Reading;
+            role
+        }
         b"control" => role_for(&decode(body)?),
         b"digest" => {
             let (kind, _owner, digest): (String, Hash, Hash) = decode(body)?;

@@ -6,11 +6,12 @@ use std::pin::pin;
 use futures_util::future::{Either, select};
 use futures_util::{FutureExt, TryFutureExt};
 use keyturn_api::paths::{self, fill};
-use keyturn_api::{ErrorCode, HoldProofs, HoldRecord, StateQuery, Supply};
+use keyturn_api::{Assets, ErrorCode, HoldProofs, HoldRecord, StateQuery};
 use keyturn_chain::{
-    AccountId, Asset, AssetId, AssetTerms, Entry, Header, Height, Hold, Outcome, Role, TransferId,
-    encode,
+    AccountId, Asset, AssetId, AssetTerms, Entry, Header, Height, Hold, Outcome, Pledge, Role,
+    TransferId, encode,
 };
+use keyturn_crypto::Rule;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Duration, sleep};
@@ -23,7 +24,8 @@ use crate::{Error, Node, Record, Result};
 pub enum HoldState {
     /// It has not ended up to this height.
     Open { through: Height },
-    /// With its sender's entry for that end, whose outcome is `Settled`, `Declined` or `Expired`.
+    /// With its sender's entry for that end, whose outcome is `Settled`, `Declined` or `Expired`. In a
+    /// closed network, its receiver has its own entry here.
     Ended(Entry),
 }
 
@@ -57,13 +59,18 @@ impl Light {
         }
         let floor = self.floor();
         let read = async |node: Node| {
-            self.assets_in(self.current(&node, paths::SUPPLY).await?, &node, floor).await
+            self.assets_in(self.current(&node, self.assets_route()).await?, &node, floor).await
         };
         self.read(read).await
     }
 
-    async fn assets_in(&self, supply: Supply, node: &Node, floor: Height) -> Result<Vec<Asset>> {
-        let proved = supply.proof.zip(supply.header).filter(|(_, header)| header.0.height >= floor);
+    /// Nodes of release 0.4 have only the supply, which has the same fields and more.
+    fn assets_route(&self) -> &'static str {
+        if self.version().has(Rule::Closure) { paths::ASSETS } else { paths::SUPPLY }
+    }
+
+    async fn assets_in(&self, said: Assets, node: &Node, floor: Height) -> Result<Vec<Asset>> {
+        let proved = said.proof.zip(said.header).filter(|(_, header)| header.0.height >= floor);
         let (proof, header) = proved.ok_or_else(|| behind(node, floor))?;
         proof.0.check(&header.0).map_err(|cause| node.bad_answer(cause))?;
         self.confirm(node, &header.0, Duration::ZERO).await.map(|()| proof.0.assets)
@@ -77,8 +84,9 @@ impl Light {
         }
         let any_state = &StateQuery { stale: Some(true) };
         let read = async |node: Node| {
-            let assets =
-                self.assets_in(node.get(paths::SUPPLY, any_state).await?, &node, height).await?;
+            let assets = self
+                .assets_in(node.get(self.assets_route(), any_state).await?, &node, height)
+                .await?;
             if assets.iter().all(|it| it.terms.is_none()) {
                 return Ok(None);
             }
@@ -125,6 +133,13 @@ impl Light {
         }
     }
 
+    /// The party to a transfer whose account this client can read. That is the sender, unless the network
+    /// is closed and it speaks only for the receiver.
+    pub fn own_party(&self, sender: AccountId, receiver: AccountId) -> AccountId {
+        let knows = |id| self.passes().has(Some(id));
+        if self.is_closed() && knows(receiver) && !knows(sender) { receiver } else { sender }
+    }
+
     /// As [`Self::hold`], from its receipt and its sender's statement through `tip`.
     async fn hold_in_statement(&self, id: TransferId, tip: Height) -> Result<(Hold, HoldState)> {
         let receipt = self.receipt(id).await?;
@@ -133,15 +148,22 @@ impl Light {
         let hold = hold.filter(|_| receipt.outcome == Outcome::Held);
         let hold = hold.ok_or(Error::Unfit("this transfer has made no hold"))?;
         let (mut from, through) = (receipt.header.height, tip.max(receipt.header.height));
+        let Pledge { sender, receiver, reference, .. } = hold.pledge;
+        let own = self.own_party(sender, receiver);
+        let is_receiver = own != sender;
+        let is_end = |entry: &Entry| match entry.role {
+            Role::Debtor => !is_receiver,
+            Role::Receiver | Role::Creditor => is_receiver && entry.counterparty == sender,
+            _ => false,
+        };
         let mut has_begun = false;
         while from <= through {
             // Nearly every hold has ended by its last height, so the later entries are seldom needed.
             let to = if from <= hold.until { through.min(hold.until) } else { through };
-            let page = self.statement_page(hold.pledge.sender, from, to).await?;
+            let page = self.statement_page(own, from, to).await?;
             from = page.through.next();
-            for entry in page.entries.into_iter().filter(|it| it.reference == hold.pledge.reference)
-            {
-                if has_begun && entry.role == Role::Debtor {
+            for entry in page.entries.into_iter().filter(|it| it.reference == reference) {
+                if has_begun && is_end(&entry) {
                     return Ok((hold, HoldState::Ended(entry)));
                 }
                 has_begun |= entry.transfer == id;

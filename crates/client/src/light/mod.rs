@@ -114,11 +114,14 @@ impl Light {
         nodes: &[String],
         options: Options,
     ) -> Result<Self> {
-        let nodes = nodes.iter().map(|url| Node::new(url)).collect::<Result<_>>()?;
+        let network = Some(genesis.hash());
+        let node = |url: &String| Node::with_passes(url, options.passes.clone(), network);
+        let nodes = nodes.iter().map(node).collect::<Result<_>>()?;
         let mut trust = Trust::new(&genesis, checkpoint)?;
         let anchoring = Anchoring::resume(&mut trust, &options)?;
         let light = Self::assemble(genesis, options, nodes, trust, anchoring)?;
         light.warn_of_old_checkpoint();
+        light.note_closure();
         if !light.0.options.allow_stale {
             light.recall_acknowledged();
         }
@@ -213,6 +216,22 @@ impl Light {
         self.0.trust.read().schedule().newest().version
     }
 
+    /// Whether the newest committee that it knows is closed.
+    pub fn is_closed(&self) -> bool {
+        self.0.trust.read().schedule().newest().access().is_closed
+    }
+
+    /// Whom it speaks for in a closed network.
+    pub fn passes(&self) -> &crate::Passes {
+        &self.0.options.passes
+    }
+
+    fn note_closure(&self) {
+        if self.is_closed() {
+            self.passes().note_closed();
+        }
+    }
+
     /// The schemes that the newest committee which it trusts has retired.
     pub fn retired(&self) -> Retired {
         self.0.trust.read().schedule().newest().retired().clone()
@@ -294,6 +313,7 @@ impl Light {
         let remembered = self.0.trust.write().remember(header).map_err(Error::from);
         remembered.map_err(|error| self.stop_if_conflict(error))?;
         self.note_time(header);
+        self.note_closure();
         self.0.tip.send_modify(|tip| *tip = header.height.max(*tip));
         self.no_conflict()
     }

@@ -99,9 +99,8 @@ impl Light {
         }
         let claim = async |node: &Node| {
             // This read waits for that confirmation once. The status does not, and a 404 does thrice.
-            let nobody = StandingsQuery { ids: AccountId::default().to_string() };
             // A refusal confirms nothing: it may come before that wait, or from a proxy.
-            node.get::<Standings>(paths::STANDINGS, &nobody).await?;
+            node.confirm_present().await?;
             Ok((self.status_from(node).await?.height, ()))
         };
         self.tip_by(Awaited::All, claim).await
@@ -184,7 +183,11 @@ impl Light {
     /// As [`Self::said_standing`], from the first node that proves that the account exists.
     pub(super) async fn proved_standing(&self, id: AccountId, asset: AssetId) -> Result<Standing> {
         let read = async |node: Node| {
-            let record = self.account_record(&node, id).await?;
+            let record = match self.shown_account(&node, id).await {
+                Ok(Some(record)) => record,
+                Err(error) if error.api_code() != Some(ErrorCode::Frozen) => return Err(error),
+                _ => return self.said_in_list(&node, id, Some(asset)).await,
+            };
             let is_frozen = record.frozen;
             let (header, proof) = proof_in(record, &node, id)?;
             let standing = match proof.account.standing {
@@ -240,8 +243,42 @@ impl Light {
     }
 
     async fn standing(&self, node: &Node, id: AccountId) -> Result<Standing> {
-        let record = self.account_record(node, id).await?;
-        Ok(Standing::of_known(record.frozen))
+        match self.shown_account(node, id).await {
+            Ok(Some(record)) => Ok(Standing::of_known(record.frozen)),
+            Ok(None) => self.said_in_list(node, id, None).await,
+            // Its keys get no token.
+            Err(error) if error.api_code() == Some(ErrorCode::Frozen) => Ok(Standing::Frozen),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// `None` if the network is closed, and does not show this client that account.
+    async fn shown_account(&self, node: &Node, id: AccountId) -> Result<Option<AccountRecord>> {
+        if self.is_closed() && !self.passes().has(Some(id)) && !self.passes().has(None) {
+            return Ok(None);
+        }
+        match self.account_record(node, id).await {
+            Err(error) if error.is_not_permitted() => Ok(None),
+            record => record.map(Some),
+        }
+    }
+
+    /// What a closed network says of another's account, as a receiver of any `asset`.
+    async fn said_in_list(
+        &self,
+        node: &Node,
+        id: AccountId,
+        asset: Option<AssetId>,
+    ) -> Result<Standing> {
+        let said: Standings =
+            node.get(paths::STANDINGS, &StandingsQuery { ids: id.to_string() }).await?;
+        match said.takes.first().copied().flatten().zip(asset) {
+            _ if said.unknown.contains(&id) => {
+                Err(node.lacks(ErrorCode::NotFound, format_args!("no account {id}")))
+            }
+            Some((own, paid)) if own != paid => Ok(Standing::Unpayable(Reason::WrongAsset)),
+            _ => Ok(Standing::of_known(said.frozen.contains(&id))),
+        }
     }
 
     async fn account_record(&self, node: &Node, id: AccountId) -> Result<AccountRecord> {

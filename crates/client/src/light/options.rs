@@ -35,6 +35,8 @@ pub struct Options {
     pub allow_pruned_references: bool,
     /// Further blocks that the history must include. None is above the client's checkpoint.
     pub earlier_checkpoints: Vec<keyturn_chain::Checkpoint>,
+    /// Whom it speaks for in a closed network. A wallet that pays through it adds itself.
+    pub passes: crate::Passes,
     /// By default, warnings go to standard error.
     pub on_notice: Arc<dyn Fn(Notice) + Send + Sync>,
 }
@@ -56,6 +58,7 @@ impl Default for Options {
             allow_stale: false,
             allow_pruned_references: false,
             earlier_checkpoints: Vec::new(),
+            passes: Default::default(),
             on_notice: Arc::new(warn),
         }
     }

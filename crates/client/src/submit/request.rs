@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use keyturn_api::{ApiError, ErrorCode, JointProgress, JointReceipts, LogProofs, Receipts};
-use keyturn_chain::{Contents, Header, Height, Order, Receipt, Transfer};
+use keyturn_chain::{AccountId, Contents, Header, Height, Order, Receipt, Transfer};
 use tokio::time::Instant;
 
 use super::Driver;
@@ -55,7 +55,17 @@ impl Request {
         let transfers: Vec<_> = self.tickets.iter().map(|(_, sent)| &sent.transfer).collect();
         let mut frames = self.node().submit_for_joint_proofs(&transfers).await?;
         self.driver.report(|failover, now| failover.admitted(now, self.id));
+        let mut may_ask_again = true;
         while let Some(progress) = frames.next().await? {
+            // A closed network proves a repeat only to its sender.
+            if let JointProgress::Failed(errors) = &progress
+                && let senders @ [_, ..] = &self.senders_not_permitted(errors)[..]
+                && std::mem::take(&mut may_ask_again)
+                && frames.renews_tokens(senders).await?
+            {
+                frames = self.node().submit_for_joint_proofs(&transfers).await?;
+                continue;
+            }
             match progress {
                 JointProgress::Joint(receipts) => {
                     self.confirm(&receipts.header, &receipts.listings).await?;
@@ -73,6 +83,13 @@ impl Request {
             }
         }
         Ok(())
+    }
+
+    fn senders_not_permitted(&self, errors: &[(u32, ApiError)]) -> Vec<AccountId> {
+        let untold = errors.iter().filter(|(_, error)| error.code == ErrorCode::NotPermitted);
+        let sender =
+            |(place, _): &(u32, _)| Some(self.payment(*place).ok()?.1.transfer.order.sender);
+        untold.filter_map(sender).unique().collect()
     }
 
     /// The transfer of the payment at `place`, and which of its members that is.

@@ -11,7 +11,8 @@ use keyturn_chain::{Checkpoints, Height};
 
 use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
 use crate::output::{Report, progress};
-use crate::source::GivenCheckpoints;
+use crate::passes::As;
+use crate::source::{GivenCheckpoints, Roots};
 use crate::{files, timeout};
 
 #[derive(Debug, Clone, Copy, clap::Args)]
@@ -51,6 +52,8 @@ pub struct AuditArgs {
     #[arg(long, value_name = "I/N", requires = "to", conflicts_with = "from")]
     part: Option<Part>,
     #[command(flatten)]
+    who: As,
+    #[command(flatten)]
     patience: Patience,
 }
 
@@ -65,7 +68,10 @@ impl AuditArgs {
         let Checkpoints { latest: checkpoint, earlier: earlier_checkpoint } = given.blocks();
         let source: Box<dyn Source> = match (self.node, self.archive) {
             (Some(url), _) => {
-                Box::new(NodeSource::connect(&url, self.patience.timeout)?.waiting(progress))
+                let passes = self.who.passes(&Roots::default())?;
+                Box::new(
+                    NodeSource::connect_as(&url, passes, self.patience.timeout)?.waiting(progress),
+                )
             }
             (None, location) => {
                 let location = location.expect("the command line names a source");
@@ -146,6 +152,8 @@ pub struct ExportArgs {
     #[arg(long)]
     no_bodies: bool,
     #[command(flatten)]
+    who: As,
+    #[command(flatten)]
     patience: Patience,
 }
 
@@ -155,7 +163,8 @@ impl ExportArgs {
         if heights.is_empty() {
             return Err(failure(USAGE, "--from is above --to"));
         }
-        let node = NodeSource::connect(&self.node, self.patience.timeout)?;
+        let passes = self.who.passes(&Roots::default())?;
+        let node = NodeSource::connect_as(&self.node, passes, self.patience.timeout)?;
         if node.may_be_behind() {
             progress("warning: the node cannot tell whether the chain has later blocks");
         }

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use anyhow::Context;
 use keyturn_chain::control::BlockSettings;
-use keyturn_chain::{Founder, Genesis, Weight};
+use keyturn_chain::{Access, Founder, Genesis, Weight};
 use keyturn_crypto::{Hash, ProtocolVersion, Rule, Suite};
 use keyturn_signer::store_of_home;
 use serde_json::json;
@@ -62,6 +62,12 @@ pub struct Build {
     /// The network's first protocol version [default: the newest]
     #[arg(long, value_name = "VERSION", value_parser = ceremony::protocol_version)]
     protocol_version: Option<ProtocolVersion>,
+    /// Let anyone read every account. From protocol version 7 a network is otherwise closed, for good
+    #[arg(long)]
+    open: bool,
+    /// Let the reader whose reader.json this is see everything; may be repeated
+    #[arg(long = "reader", value_name = "FILE")]
+    readers: Vec<PathBuf>,
     /// Where to write the genesis
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -114,7 +120,11 @@ impl Build {
             true => BlockSettings::USUAL_BLOCK_BYTES,
             false => usual.max_block_bytes,
         };
+        let readers = self.readers.iter().map(|it| ceremony::read_reader(it));
+        let mut readers = readers.collect::<Result<Vec<_>>>()?;
+        readers.sort_by_key(|reader| reader.keys);
         let genesis = Genesis {
+            access: Access { is_closed: version.has(Rule::Closure) && !self.open, readers },
             suite,
             version,
             epoch_blocks: self.epoch_blocks.unwrap_or(usual.epoch_blocks),
@@ -181,6 +191,11 @@ fn describe(genesis: &Genesis) -> Report {
         format_time(genesis.time_ms),
         genesis.max_block_bytes
     );
+    let Access { is_closed, readers } = &genesis.access;
+    text += if *is_closed { "It is closed\n" } else { "It is open: anyone reads every account\n" };
+    for reader in readers {
+        text += &format!("  reader {:?}, keys {:.16}\n", reader.name, reader.keys);
+    }
     let mut validators = Vec::new();
     let mut operators: BTreeMap<&str, Weight> = BTreeMap::new();
     for member in &committee.members {
@@ -199,7 +214,7 @@ fn describe(genesis: &Genesis) -> Report {
         "hash": hash, "name": name, "suite": suite, "epoch_blocks": epoch_blocks,
         "block_ms": block_ms, "window_blocks": window_blocks, "accounts": accounts,
         "validators": validators, "version": version, "time": genesis.time_ms,
-        "max_block_bytes": genesis.max_block_bytes,
+        "max_block_bytes": genesis.max_block_bytes, "closed": is_closed, "readers": readers,
     });
     Report::new(&fields, text)
 }

@@ -106,7 +106,8 @@ impl End {
 async fn show(light: &Light, id: TransferId) -> Result<Report> {
     let (Hold { pledge, until, terms, .. }, state) = light.hold(id).await?;
     let Pledge { sender, reference, receiver, amount, details } = pledge;
-    let asset = light.asset_terms(light.account(sender).await?.0.standing.asset()).await?;
+    let asset = light.account(light.own_party(sender, receiver)).await?.0.standing.asset();
+    let asset = light.asset_terms(asset).await?;
     let (height, end) = match &state {
         HoldState::Open { through } => (*through, None),
         HoldState::Ended(end) => (end.height, Some(end.transfer)),

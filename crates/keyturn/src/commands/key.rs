@@ -58,6 +58,8 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         grant_keys: PathBuf,
     },
+    /// Let a follower read a closed network in this validator's name
+    Certify(super::certify::Args),
     /// Copy existing key files into a home, or into its signer
     Import {
         /// The validator's home
@@ -124,6 +126,7 @@ struct With<T> {
 impl Command {
     pub fn run(self) -> Result<Report> {
         match self {
+            Self::Certify(args) => args.run(),
             Self::Register(enrol) => enrol.run(OperatorClient::register),
             Self::Rotate(enrol) => enrol.run(OperatorClient::rotate),
             Self::List { home, via } => list(&Home::new(home), &via),

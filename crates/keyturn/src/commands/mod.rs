@@ -2,6 +2,7 @@
 
 mod account;
 mod audit;
+mod certify;
 mod checkpoint;
 mod completions;
 mod demo;
@@ -19,8 +20,10 @@ mod logs;
 mod member;
 mod message;
 mod node;
+mod pass;
 mod pay;
 mod payment;
+mod reader;
 mod receipt;
 mod record;
 mod rekeyed;
@@ -116,6 +119,12 @@ pub enum Command {
     /// Propose, approve and follow changes of suite, validators and protocol version
     #[command(subcommand)]
     Schedule(schedule::Command),
+    /// Make the keys of someone who may read all of a closed network
+    #[command(subcommand)]
+    Reader(reader::Command),
+    /// Read a closed network where no keys are, or with other programs
+    #[command(subcommand)]
+    Pass(pass::Command),
     /// Print a shell's completion script
     Completions(completions::Args),
 }
@@ -154,6 +163,8 @@ impl Command {
             Self::Join(args) => args.run(),
             Self::Key(command) => command.run(),
             Self::Schedule(command) => command.run(),
+            Self::Reader(command) => command.run(),
+            Self::Pass(command) => command.run(),
         }
     }
 }

@@ -87,7 +87,7 @@ impl Expected {
     /// Fails if `subject` is of another payment, and otherwise says whether its outcome will do.
     fn judge(&self, subject: &Subject, roots: &Roots) -> Result<bool> {
         if let Some(to) = &self.to {
-            require_same("receiver", payment_of(subject)?.0, to.id(roots)?)?;
+            require_same("receiver", payment_of(subject)?.0, to.id_alone(roots)?)?;
         }
         if let Some(amount) = self.amount {
             require_same("amount", payment_of(subject)?.1, amount)?;
@@ -164,7 +164,7 @@ impl Get {
         let LogEntry { key, height, transfer: id, outcome, .. } = receipt.proof.entry;
         let (Expected { to, amount, .. }, sender) = (&self.expected, receipt.proof.sender_id());
         if let (Some(to), &Some(amount)) = (to, amount) {
-            let pay = Action::Pay { receiver: to.id(&self.source.roots)?, amount };
+            let pay = Action::Pay { receiver: to.id_alone(&self.source.roots)?, amount };
             receipt = receipt.naming(&Order::new(sender, key.reference, height, pay));
         }
         if receipt.order.is_none() && (to.is_some() || amount.is_some()) {

@@ -38,7 +38,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<Report> {
-        let (receiver, amount) = (self.to.id(&self.source.roots)?, self.amount);
+        let (receiver, amount) = (self.to.id_alone(&self.source.roots)?, self.amount);
         let action = match self.hold {
             None => Action::Pay { receiver, amount },
             Some(time) => {

@@ -151,7 +151,8 @@ impl Load {
     /// Reaches the network, and opens the accounts that need it. A run begins with this.
     pub async fn prepare(&self) -> Result<Client> {
         // A test network is not worth remembering.
-        let options = Options { anchors: None, ..Options::default() };
+        let options =
+            Options { anchors: None, passes: self.accounts.passes(), ..Options::default() };
         let client = Client::start(Light::with_options(
             self.genesis.clone(),
             self.checkpoint,

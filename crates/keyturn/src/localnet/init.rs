@@ -8,8 +8,9 @@ use std::time::SystemTime;
 use anyhow::Context;
 use keyturn_archive::Location;
 use keyturn_chain::control::BlockSettings;
-use keyturn_chain::{Amount, Founder, Genesis, ValidatorId};
-use keyturn_crypto::{Keys, ProtocolVersion, Scheme, SecretKey};
+use keyturn_chain::{Access, Amount, Founder, Genesis, Reader, ValidatorId};
+use keyturn_crypto::{Keys, ProtocolVersion, Rule, Scheme, SecretKey};
+use keyturn_files::ReaderDir;
 use keyturn_ledger::State;
 use keyturn_node::home::Retention;
 use keyturn_node::{Config, Home};
@@ -24,6 +25,8 @@ use crate::network::{GENESIS_FILE, NETWORK_FILE, Network, Validator};
 use crate::test_accounts::{SEED_FILE, TestAccounts};
 
 const NAME: &str = "localnet";
+/// The name of a closed network's reader, and of its directory.
+const READER: &str = "reader";
 const MAX_ACCOUNTS: u64 = 100_000_000;
 
 impl Init {
@@ -59,6 +62,10 @@ impl Init {
                 ));
             }
         }
+        if self.closed && !genesis.access.is_closed {
+            let dir = localnet.dir.display();
+            return Err(failure(BAD_INPUT, format!("{dir} has a network that began open")));
+        }
         if self.archive.is_some() && self.absolute_archive()? != localnet.home(0).config()?.archive
         {
             let dir = localnet.dir.display();
@@ -81,7 +88,9 @@ fn require_live(version: ProtocolVersion) -> Result<()> {
 pub(super) fn write(dir: &Path, init: &Init) -> Result<Network> {
     init.protocol_version.map_or(Ok(()), require_live)?;
     let seats = seats(init)?;
-    let ours = [NETWORK_FILE, GENESIS_FILE, SEED_FILE].map(|name| dir.join(name));
+    let ours =
+        [NETWORK_FILE, GENESIS_FILE, SEED_FILE].into_iter().chain(init.closed.then_some(READER));
+    let ours = Vec::from_iter(ours.map(|name| dir.join(name)));
     let homes: Vec<_> = (0..seats.len()).map(|index| home_in(dir, index)).collect();
     let mut paths = ours.iter().map(PathBuf::as_path).chain(homes.iter().map(Home::dir));
     if let Some(path) = paths.find(|path| path.exists()) {
@@ -94,8 +103,8 @@ pub(super) fn write(dir: &Path, init: &Init) -> Result<Network> {
     }
 
     let secrets: Vec<_> = seats.iter().map(|_| SecretKey::generate(Scheme::ED25519)).collect();
-    let mut genesis = draft_genesis(init, &seats, &secrets)?;
     let (accounts, balance) = (TestAccounts::generate(count), init.balance);
+    let mut genesis = draft_genesis(init, (&seats, &secrets), &accounts)?;
     let keys = (0..count as usize).into_par_iter().map(|i| accounts.signer(i as u64).keys());
     let funded: Vec<(Keys, Amount)> =
         keys.map(|keys| (keys, balance.unwrap_or(Amount(1_000_000_000)))).collect();
@@ -123,6 +132,9 @@ pub(super) fn write(dir: &Path, init: &Init) -> Result<Network> {
         anyhow::Ok(())
     })?;
     accounts.write(dir)?;
+    if init.closed {
+        ReaderDir::new(&dir.join(READER)).create_with(READER.to_owned(), &accounts.reader())?;
+    }
     files::write_json(&dir.join(GENESIS_FILE), &genesis)?;
     let network = describe(dir, &seats)?;
     network.write(dir)?;
@@ -130,15 +142,24 @@ pub(super) fn write(dir: &Path, init: &Init) -> Result<Network> {
 }
 
 /// The genesis but for its accounts, checked before the long work on those.
-fn draft_genesis(init: &Init, seats: &[Seat], secrets: &[SecretKey]) -> Result<Genesis> {
+fn draft_genesis(
+    init: &Init,
+    (seats, secrets): (&[Seat], &[SecretKey]),
+    accounts: &TestAccounts,
+) -> Result<Genesis> {
     let founder = |(seat, secret): (&Seat, &SecretKey)| {
         Founder::sign(NAME, seat.operator.clone(), seat.weight, &secret.clone().into())
     };
     let founders = seats.iter().zip(secrets).map(founder).collect();
     let time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let usual = Genesis::new(NAME.to_owned(), time_ms, founders, keyturn_ledger::allocation([])?);
+    let least = init.closed.then_some(Rule::Closure.since()).into_iter();
+    let reader = init
+        .closed
+        .then(|| Reader { name: READER.to_owned(), keys: accounts.reader().keys().fingerprint() });
     let genesis = Genesis {
-        version: init.protocol_version.unwrap_or_else(ProtocolVersion::usual),
+        version: init.protocol_version.unwrap_or(least.fold(ProtocolVersion::usual(), Ord::max)),
+        access: Access { is_closed: init.closed, readers: Vec::from_iter(reader) },
         epoch_blocks: init.epoch_blocks.unwrap_or(20),
         block_ms: init.block_ms.unwrap_or(usual.block_ms),
         max_block_bytes: init.max_block_bytes.unwrap_or(BlockSettings::USUAL_BLOCK_BYTES),

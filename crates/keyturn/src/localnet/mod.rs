@@ -44,7 +44,7 @@ pub struct Localnet {
 
 /// Homes are found by the directory, never by a stored path, so a copy of a network does not act
 /// on the original's nodes.
-fn home_in(dir: &Path, index: usize) -> Home {
+pub(crate) fn home_in(dir: &Path, index: usize) -> Home {
     Home::new(dir.join(format!("node{index}")))
 }
 

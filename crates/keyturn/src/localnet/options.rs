@@ -35,6 +35,9 @@ pub struct Init {
     /// The network's first protocol version, which is 6 or later [default: 6]
     #[arg(long, value_name = "VERSION", value_parser = ceremony::protocol_version)]
     pub protocol_version: Option<ProtocolVersion>,
+    /// Make a closed network, on protocol version 7, with a reader in D/reader
+    #[arg(long)]
+    pub closed: bool,
     /// The number of funded test accounts [default: 10000]
     #[arg(long, value_name = "A")]
     pub accounts: Option<u64>,

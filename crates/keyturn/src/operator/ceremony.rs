@@ -189,6 +189,17 @@ pub fn protocol_version(text: &str) -> Result<ProtocolVersion, String> {
     version.ok_or_else(|| format!("this build knows protocol versions 1 to {}", known.end()))
 }
 
+/// The reader whose `reader.json` this is. A committee has only the fingerprint, and so cannot see weak keys.
+pub fn read_reader(path: &Path) -> Result<keyturn_chain::Reader> {
+    let file = keyturn_files::ReaderFile::read(path).code(BAD_INPUT)?;
+    let unfit =
+        |cause: &dyn std::fmt::Display| failure(BAD_INPUT, format!("{}: {cause}", path.display()));
+    file.keys.suite().ok_or_else(|| unfit(&"it has no keys"))?;
+    file.keys.check(ProtocolVersion::newest()).map_err(|cause| unfit(&cause))?;
+    name(&file.name).map_err(|cause| unfit(&cause))?;
+    Ok(file.listed())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

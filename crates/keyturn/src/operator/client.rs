@@ -69,11 +69,13 @@ impl OperatorClient {
         let home = Home::new(home);
         let config = home.config().code(BAD_INPUT)?;
         let follower = || format!("{} names no validator", home.config_path().display());
+        let passes = keyturn_client::Passes::default();
+        passes.only(crate::passes::of_validator(home.dir()));
         Ok(Self {
             validator: config.validator.with_context(follower).code(BAD_INPUT)?,
             network: home.genesis().code(BAD_INPUT)?.hash(),
             keys: store_of_home(home.dir()).code(BAD_INPUT)?,
-            link: NodeAccess::new(url.unwrap_or(&config.api_url()))?,
+            link: NodeAccess::with_passes(url.unwrap_or(&config.api_url()), passes)?,
             home,
         })
     }

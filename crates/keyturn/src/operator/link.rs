@@ -6,7 +6,7 @@ use keyturn_api::{ErrorCode, ScheduleReport, StateQuery, Status, Validators, pat
 use keyturn_chain::control::view::{Ending, GovernanceView, Stage};
 use keyturn_chain::control::{Control, ProposalId, Ruling};
 use keyturn_chain::{Era, Height};
-use keyturn_client::{Error, Node};
+use keyturn_client::{Error, Node, Passes};
 use keyturn_crypto::Hash;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -45,7 +45,11 @@ pub struct NodeAccess {
 
 impl NodeAccess {
     pub fn new(url: &str) -> Result<Self> {
-        Ok(Self { nodes: vec![Node::new(url)?], url: url.to_owned() })
+        Self::with_passes(url, Passes::default())
+    }
+
+    pub fn with_passes(url: &str, passes: Passes) -> Result<Self> {
+        Ok(Self { nodes: vec![Node::with_passes(url, passes, None)?], url: url.to_owned() })
     }
 
     pub fn node(&self) -> &Node {
@@ -73,10 +77,10 @@ impl NodeAccess {
         Ok(self.persist(|node| async move { node.schedule().await }).await?.eras)
     }
 
-    /// A view with every block that was committed at the call. The schedule is given in any state,
-    /// and the supply only in the present one.
+    /// A view with every block that was committed at the call. The schedule is given in any state.
     pub async fn present_view(&self) -> Result<GovernanceView> {
-        let present = self.persist(|node| async move { node.supply().await }).await?.height;
+        let ask = |node: Node| async move { node.confirm_present().await.and(node.status().await) };
+        let present = self.persist(ask).await?.height;
         self.watch(|view| Ok((view.height >= present).then(|| view.clone()))).await
     }
 
@@ -98,7 +102,7 @@ impl NodeAccess {
 
     async fn is_current(&self) -> Result<bool> {
         let status = self.node().status().await?;
-        Ok(status.caught_up && !status.halted && self.node().supply().await.is_ok())
+        Ok(status.caught_up && !status.halted && self.node().confirm_present().await.is_ok())
     }
 
     pub(super) async fn status(&self) -> Result<Status> {

@@ -3,6 +3,7 @@
 mod abuse;
 mod browser;
 mod bulks;
+mod closed;
 mod crowds;
 mod current;
 mod deploy;

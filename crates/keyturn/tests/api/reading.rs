@@ -57,6 +57,7 @@ async fn every_described_route_answers_as_described() {
         paths::STATUS,
         paths::NETWORK,
         paths::GENESIS,
+        paths::ASSETS,
         paths::SUPPLY,
         paths::REGISTER,
         paths::HANDOVERS,

@@ -9,6 +9,7 @@ mod atomic;
 mod auditing;
 mod ceremony;
 mod clearing;
+mod closed;
 mod copied_records;
 mod current_state;
 mod dates;

@@ -93,7 +93,7 @@ fn no_command_gives_a_schedule_as_the_present_one_unless_its_node_shows_that() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));
     // Just after a cut, a node confirms nothing.
-    let cut_off = || Relay::new(api(&net, 0), "/supply", Fault::Times(1, Fault::Hang.into()));
+    let cut_off = || Relay::new(api(&net, 0), "/v1/accounts", Fault::Times(1, Fault::Hang.into()));
     let node = cut_off();
     sandbox.fails(
         "timeout",

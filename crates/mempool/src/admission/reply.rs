@@ -26,6 +26,15 @@ pub struct Found {
     pub(super) other: Option<Arc<Transfer>>,
     pub(super) outcome: Outcome,
     pub(super) position: u32,
+    /// Whether it is the submitted one, and was committed after this node had verified that.
+    pub(super) is_new: bool,
+}
+
+impl Found {
+    /// Any other result tells of the past, to someone who may have no signature at all.
+    pub fn is_earned_by_signature(&self) -> bool {
+        self.is_new
+    }
 }
 
 /// What it takes of a block to prove its transfers.
@@ -62,7 +71,7 @@ impl Reply {
             Self::Logged(proofs) => Progress::Logged(proofs),
             Self::Failed(errors) => Progress::Failed(errors),
             Self::Committed(block, listings) => {
-                let with_path = |(index, Found { other, outcome, position })| {
+                let with_path = |(index, Found { other, outcome, position, .. })| {
                     let (other, path) =
                         (other.map(Arc::unwrap_or_clone), block.levels.path(position as usize));
                     (index, Inclusion { other, outcome, position, path })
@@ -80,7 +89,7 @@ impl Reply {
             Self::Failed(errors) => JointProgress::Failed(errors),
             Self::Committed(block, listings) => {
                 let Prover { header, contents, levels } = &*block;
-                let listing = |(index, Found { other, outcome, position })| {
+                let listing = |(index, Found { other, outcome, position, .. })| {
                     let other = other.map(|it| Box::new(Arc::unwrap_or_clone(it)));
                     (index, Listing { other, outcome, position })
                 };

@@ -455,7 +455,7 @@ impl Waiting {
                 }
                 front = front.into_iter().chain(attempt.first_offer.map(|it| it.height)).min();
                 if is_decided_by(&own, listed) {
-                    found.push((place, answers.find(&attempt.transfer, own, position)));
+                    found.push((place, answers.find(attempt, own, position)));
                 } else {
                     displaced.insert(id);
                 }
@@ -523,7 +523,7 @@ impl Waiting {
         let mut answers = Answers::new(block);
         for (Member { ticket, place }, position) in found {
             let Some(attempt) = self.attempts.get(&ticket.attempt) else { continue };
-            let found = answers.find(&attempt.transfer, attempt.member(place), position);
+            let found = answers.find(attempt, attempt.member(place), position);
             self.close(ticket.attempt, [(place, found)], &mut answers.results);
         }
         self.send_answers(answers);
@@ -619,15 +619,17 @@ impl<'a> Answers<'a> {
     }
 
     /// The result of the `member` of a `submitted` transfer whose reference is held at `position`.
-    fn find(&mut self, submitted: &Transfer, member: Order, position: u32) -> Found {
+    fn find(&mut self, submitted: &Attempt, member: Order, position: u32) -> Found {
         let (listed, outcome) = &self.block.body.transfers[position as usize];
         let is_own = match self.block.contents.witnesses {
-            None => listed == submitted,
+            None => *listed == submitted.transfer,
             Some(_) => *listed == Transfer::bare(member),
         };
         let shared =
             || self.others.entry(position).or_insert_with(|| Arc::new(listed.clone())).clone();
-        Found { other: (!is_own).then(shared), outcome: *outcome, position }
+        let other = (!is_own).then(shared);
+        let was_open = submitted.first_offer.is_some_and(|it| it.height < self.block.header.height);
+        Found { other, outcome: *outcome, position, is_new: is_own && was_open }
     }
 }
 

@@ -45,7 +45,7 @@ pub fn certificate(signers: u32, suite: Suite) -> Certificate {
     Certificate { statement: STATEMENT, signers: (0..signers).map(entry).collect() }
 }
 
-fn messages() -> Vec<Message> {
+pub fn messages() -> Vec<Message> {
     let keys = signer(1, Suite::CLASSICAL).keys();
     let transfers = vec![payment(), transfer(Action::open(keys, Amount(1)))];
     let want = Want::Certificates { height: Height(2), prepared: vec![Round(0)], skipped: vec![] };

@@ -1,6 +1,7 @@
 //! Meshes on loopback, all driven by the test's one thread.
 
 mod addresses;
+mod closed;
 mod decoding;
 mod delivery;
 mod floods;

@@ -6,9 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
+use crate::Handle;
 use keyturn_archive::{Archive, Catalog, Kind, Location, Supplier, Supply};
 use keyturn_audit::{NodeSource, Source};
 use keyturn_chain::{Checkpoint, Genesis};
+use keyturn_client::{Passes, Passholder};
 
 /// How long a node may be busy or silent.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -29,8 +31,12 @@ impl Mirror {
         }
     }
 
-    pub(super) fn supplier(&self, base: &Path, genesis: &Arc<Genesis>) -> Box<dyn Supplier> {
-        Box::new(Lenient { mirror: self.within(base), genesis: genesis.clone() })
+    pub(super) fn supplier(&self, node: &Handle) -> Box<dyn Supplier> {
+        let (keys, passes) = (node.own_keys.clone(), Passes::default());
+        let unread = |error| keyturn_client::Error::Unsigned(format!("{error:#}"));
+        passes.only(Passholder::with_signers(None, move || keys.signers().map_err(unread)));
+        let (mirror, genesis) = (self.within(node.home.dir()), node.genesis.clone());
+        Box::new(Lenient { mirror, genesis, passes })
     }
 }
 
@@ -38,6 +44,7 @@ impl Mirror {
 struct Lenient {
     mirror: Mirror,
     genesis: Arc<Genesis>,
+    passes: Passes,
 }
 
 impl Lenient {
@@ -48,7 +55,8 @@ impl Lenient {
                 Catalog::read(vec![archive], &self.genesis)?.series_for(kind, block)?.into_supply()
             }
             Mirror::Node(url) => {
-                let node = NodeSource::connect(url, PATIENCE).map_err(io::Error::other)?;
+                let node = NodeSource::connect_as(url, self.passes.clone(), PATIENCE);
+                let node = node.map_err(io::Error::other)?;
                 let height = if kind == Kind::Snapshots {
                     block.height
                 } else {

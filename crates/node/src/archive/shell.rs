@@ -235,7 +235,7 @@ impl Workshop {
             disk: store.clone(),
             genesis: Genesis::clone(genesis),
             schedule: Schedule::new(genesis).map_err(io::Error::other)?,
-            mirrors: config.mend_from.iter().map(|it| it.supplier(home.dir(), genesis)).collect(),
+            mirrors: config.mend_from.iter().map(|it| it.supplier(&self.node)).collect(),
             keeps_certificates: config.retention.keep_certificates,
             scratch: home.data_dir(),
             mark: mark.into(),

@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::PathBuf;
 use std::thread::available_parallelism;
 
 use keyturn_archive::Location;
@@ -21,6 +22,9 @@ pub struct Config {
     /// The id of the validator that this node runs. Without it the node is a follower, and needs no
     /// keys.
     pub validator: Option<ValidatorId>,
+    /// A directory from `keyturn reader new`, whose keys let a follower read a closed network. A relative
+    /// one is inside the home.
+    pub reader: Option<PathBuf>,
     /// A block that the node's history must include, as `HEIGHT:HASH`. The node trusts no committee
     /// from before it.
     pub checkpoint: Option<Checkpoint>,
@@ -28,6 +32,14 @@ pub struct Config {
     pub p2p: SocketAddr,
     /// Where the node listens for HTTP.
     pub api: SocketAddr,
+    /// The base URLs at which callers reach `api`, if a proxy stands before it. In a closed network, the
+    /// node takes only passes that name it. [default: `api` itself, or its certificate's names]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub api_urls: Vec<String>,
+    /// A chain of certificates in PEM, with which `api` speaks TLS. A relative path is inside the home.
+    pub tls_certificate: Option<PathBuf>,
+    /// Its private key in PEM.
+    pub tls_key: Option<PathBuf>,
     /// A second HTTP address, for the operator. Metrics, the page and control messages are then served
     /// only there.
     pub admin: Option<SocketAddr>,
@@ -98,9 +110,13 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             validator: None,
+            reader: None,
             checkpoint: None,
             p2p: (Ipv4Addr::LOCALHOST, 7600).into(),
             api: (Ipv4Addr::LOCALHOST, 7601).into(),
+            api_urls: Vec::new(),
+            tls_certificate: None,
+            tls_key: None,
             admin: None,
             peers: Vec::new(),
             keepers: Vec::new(),
@@ -144,6 +160,10 @@ impl Config {
         if address.ip().is_unspecified() {
             address.set_ip(Ipv4Addr::LOCALHOST.into());
         }
-        format!("http://{address}")
+        match (self.admin, &self.tls_certificate, self.api_urls.first()) {
+            (None, Some(_), Some(url)) => url.clone(),
+            (None, Some(_), None) => format!("https://{address}"),
+            _ => format!("http://{address}"),
+        }
     }
 }

@@ -4,6 +4,7 @@ mod addresses;
 mod checkpoint;
 mod config;
 mod equivocations;
+mod link_keys;
 mod retention;
 mod running;
 mod stop;
@@ -16,6 +17,9 @@ use keyturn_chain::Genesis;
 pub use keyturn_files::{
     FileError as HomeError, KeyDir, KeyFile, PASSPHRASE_FILE_VARIABLE, PASSPHRASE_VARIABLE, files,
 };
+use keyturn_serve::server::TlsAcceptor;
+use keyturn_serve::tls::{Certificate, read_tls};
+pub use link_keys::certify;
 
 /// Names the files of a home. None of them holds a path, so a home may be moved or copied.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -59,6 +63,21 @@ impl Home {
         let path = self.config_path();
         let text = toml::to_string_pretty(config).map_err(HomeError::at(&path))?;
         files::replace(&path, text.as_bytes()).map_err(HomeError::at(&path))
+    }
+
+    /// What its API speaks TLS with, if it does.
+    pub(crate) fn tls(
+        &self,
+        config: &Config,
+    ) -> anyhow::Result<Option<(Certificate, TlsAcceptor)>> {
+        let (chain, key) = match (&config.tls_certificate, &config.tls_key) {
+            (None, None) => return Ok(None),
+            (Some(chain), Some(key)) => (self.0.join(chain), self.0.join(key)),
+            _ => anyhow::bail!(
+                "config.toml must have both `tls_certificate` and `tls_key`, or neither"
+            ),
+        };
+        Ok(Some((Certificate::read(&chain)?, read_tls(&chain, &key, None)?)))
     }
 
     /// Reads and checks the genesis.

@@ -12,9 +12,9 @@ use keyturn_protocol::executor::Committed;
 use keyturn_protocol::wiring::admission::TICK;
 use keyturn_protocol::wiring::admission::set_status;
 
-use super::App;
 use super::declines::Declines;
 use super::milestones::Milestones;
+use super::{App, access};
 
 /// What the API remembers of the feed.
 #[derive(Default)]
@@ -67,12 +67,16 @@ pub async fn follow(app: &App) {
                 milestones.note(&block, &app.handle.genesis, &app.reader);
                 note_keys(app);
                 note_new_seats(app);
+                note_outlook(app);
             },
             changed = view.changed() => match changed {
                 Ok(()) => app.admission.drive(|admission, _| set_status(admission, &view.borrow().status)),
                 Err(_) => return,
             },
-            _ = clock.tick() => app.admission.drive(Admission::tick),
+            _ = clock.tick() => {
+                app.admission.drive(Admission::tick);
+                note_outlook(app);
+            }
         }
         *app.handle.board.trouble.lock() = app.own_absence();
     }
@@ -93,6 +97,14 @@ fn note_new_seats(app: &App) {
         at.state.governance().new_seats().map(|(id, keys)| (id, keys.clone())).collect()
     });
     *app.handle.board.new_seats.lock() = new_seats.ok();
+}
+
+/// Not only after a block, since a node that starts in a halt has readers too.
+fn note_outlook(app: &App) {
+    let outlook = app.handle.ledger.try_read().and_then(|it| it.as_ref().map(access::outlook));
+    if outlook.is_some() {
+        *app.handle.board.outlook.lock() = outlook;
+    }
 }
 
 fn note(app: &App, event: Event) {

@@ -1,5 +1,6 @@
 //! The HTTP API.
 
+mod access;
 mod currency;
 mod declines;
 mod extract;
@@ -18,6 +19,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Instant;
 
+use axum::Extension;
 use keyturn_crypto::Hash;
 use keyturn_mesh::descriptors::Descriptors;
 use keyturn_serve::{Connections, Sharing, server};
@@ -26,6 +28,7 @@ use tokio::runtime;
 use tokio::sync::Semaphore;
 use tokio::sync::mpsc::unbounded_channel;
 
+use self::access::{Doorkeeper, Names, OnAdminAddress};
 use self::feed::Seen;
 use self::followed::Followed;
 use self::metrics::Metrics;
@@ -46,6 +49,8 @@ struct App {
     /// The genesis hash.
     network: Hash,
     started: Instant,
+    doorkeeper: Arc<Doorkeeper>,
+    names: Names,
     reader: Reader,
     admission: Arc<AdmissionShell>,
     connections: Arc<Connections>,
@@ -58,6 +63,8 @@ struct App {
 
 /// Serves the API for as long as the node runs. This thread follows the chain, and others take requests.
 pub fn serve(handle: Handle, api: TcpListener, admin: Option<TcpListener>) -> anyhow::Result<()> {
+    let (certificate, tls) = handle.home.tls(&handle.config)?.unzip();
+    let (network, ledger) = (handle.genesis.hash(), handle.ledger.clone());
     let (workers, mut builder) =
         (handle.config.workers.get(), runtime::Builder::new_multi_thread());
     let runtime = builder.worker_threads(workers).thread_name("api-http").enable_all().build()?;
@@ -68,7 +75,9 @@ pub fn serve(handle: Handle, api: TcpListener, admin: Option<TcpListener>) -> an
     let (doubted, to_confirm) = unbounded_channel();
     let app = Arc::new(App {
         started: Instant::now(),
-        network: handle.genesis.hash(),
+        network,
+        doorkeeper: Doorkeeper::new(network, ledger, handle.board.clone()).into(),
+        names: Names::new(&handle.config, certificate)?,
         admission: Arc::new(AdmissionShell::new(
             handle.clone(),
             reader.for_payments()?,
@@ -102,13 +111,14 @@ pub fn serve(handle: Handle, api: TcpListener, admin: Option<TcpListener>) -> an
         // A flood of clients cannot take the operator's connections.
         let operators = async {
             let Some(admin) = admin else { return std::future::pending().await };
+            let everything = everything.layer(Extension(OnAdminAddress));
             server::run(admin, None, everything, Connections::new(descriptors.operators)).await
         };
         // Biased, so that receipts go out before new work is taken in.
         tokio::select! {
             biased;
             () = feed::follow(&app) => Ok(()),
-            failed = server::run(api, None, public, app.connections.clone()) => Ok(failed?),
+            failed = server::run(api, tls, public, app.connections.clone()) => Ok(failed?),
             failed = operators => Ok(failed?),
         }
     })

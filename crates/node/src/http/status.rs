@@ -8,6 +8,7 @@ use keyturn_storage::{ChainReader, Proofs};
 
 use super::App;
 use super::hindrance::Hindrance;
+use crate::runtime::SHUT_OUT;
 
 impl App {
     pub fn stands_by(&self) -> bool {
@@ -19,7 +20,10 @@ impl App {
         let replica = self.handle.view.borrow().status.clone();
         let hindrance = self.hindrance(&replica);
         let is_held = hindrance.as_ref().is_some_and(Hindrance::is_held_back);
-        let reason = hindrance.map(|it| self.handle.damage().unwrap_or_else(|| it.to_string()));
+        let reason = hindrance.map(|it| {
+            let shut_out = self.handle.board.is_shut_out.load(Relaxed).then(|| SHUT_OUT.to_owned());
+            self.handle.damage().or(shut_out).unwrap_or_else(|| it.to_string())
+        });
         // Before the height, so that it is never an older height that is said to be caught up.
         let caught_up = self.is_caught_up();
         // The store is read second, since it is never behind the ledger.

@@ -4,6 +4,7 @@ mod barrier;
 mod disk;
 mod executor;
 mod inbox;
+mod link_keys;
 mod links;
 mod net;
 mod post;
@@ -36,6 +37,8 @@ use keyturn_protocol::{Input, Replica, Settings};
 use keyturn_signer::Credential;
 use keyturn_storage::{ChainReader, ChainWriter, Guard, Proofs};
 use keyturn_store::{ChainStore, DiskProbe, Keeper};
+use link_keys::LinkKeeper;
+pub(crate) use link_keys::{OwnKeys, SHUT_OUT};
 use links::SyncMail;
 use net::Net;
 use post::Post;
@@ -143,6 +146,8 @@ fn start_and_run(home: &Home) -> Result<()> {
     }
     mesh.begin_loading();
     let board = mesh.board();
+    let own_keys = OwnKeys::new(home, &config, watch.key_files())?;
+    let link_keeper = LinkKeeper::new(home, genesis.hash(), own_keys.clone(), board.clone());
     let (links, data) = mesh.split()?;
     let inbox = Inbox::new(links.waker());
     let view = View {
@@ -168,6 +173,7 @@ fn start_and_run(home: &Home) -> Result<()> {
         board: board.clone(),
         disk: disk.clone(),
         usable_keys: watch.usable_keys(),
+        own_keys,
         voted_at: voted_at.unwrap_or_default(),
         stands_by: watch.stands_by(),
         signer_trouble: watch.signer_trouble(),
@@ -191,6 +197,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     }
     let node = handle.clone();
     process::spawn("damage", Priority::Normal, &inbox, move |_| damage::stop_if_alone(&node))?;
+    process::spawn("link-keys", Priority::Normal, &inbox, move |_| link_keeper.run())?;
     if let Some(shell) = reconciling {
         let node = handle.clone();
         process::spawn("archive", Priority::Low, &inbox, move |_| shell.run(&node))?;

@@ -37,6 +37,7 @@ pub struct Watch {
     /// Takes the place of the files, if the home names a signer.
     remote: Option<RemoteKeys>,
     usable: Arc<RwLock<Vec<Hash>>>,
+    key_files: Arc<RwLock<Keyring>>,
     stands_by: Arc<AtomicBool>,
     signer_trouble: Arc<RwLock<Option<String>>>,
 }
@@ -63,6 +64,7 @@ impl Watch {
             known: KnownKeys::beside(&home.data_dir()),
             remote: None,
             usable: Arc::default(),
+            key_files: Arc::default(),
             stands_by: Arc::default(),
             signer_trouble: Arc::default(),
         };
@@ -120,6 +122,12 @@ impl Watch {
 
     fn publish_usable(&self) {
         *self.usable.write() = fingerprints(&self.lasting());
+        *self.key_files.write() = self.files.keyring();
+    }
+
+    /// The keys in the home's own files, kept current.
+    pub fn key_files(&self) -> Arc<RwLock<Keyring>> {
+        self.key_files.clone()
     }
 
     pub fn keyring(&self) -> Keyring {

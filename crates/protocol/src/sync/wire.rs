@@ -134,6 +134,16 @@ impl Ask {
 }
 
 impl Reply {
+    pub(crate) fn is_confidential(&self) -> bool {
+        match self {
+            Self::Next { pieces, .. } => !pieces.is_empty(),
+            Self::Bodies(_) | Self::PackedBodies(_) | Self::Part(_) | Self::LogSegment(_) => true,
+            Self::Nothing | Self::Handovers { .. } | Self::Runs(_) | Self::Certificate(_) => false,
+            Self::NextCommittee(_) | Self::EpochStart(_) => false,
+            Self::Stock { .. } | Self::Promise(_) => false,
+        }
+    }
+
     pub(crate) fn dialect(&self) -> Dialect {
         match self {
             Self::Nothing
@@ -231,6 +241,22 @@ impl Ask {
         let packed =
             Self::PackedBodies { copies: self.copies(), first, count, offset, certificates };
         if packed.dialect() <= dialect { packed } else { self }
+    }
+
+    /// The part of it that a closed network answers for anyone. So a stranger gets a reply, and costs no
+    /// read of what would not be sent.
+    pub fn public_part(self) -> Self {
+        match self {
+            Self::Next { after, committees, .. } => Self::Next { after, committees, bodies: 0 },
+            Self::Handovers { .. }
+            | Self::Runs { .. }
+            | Self::Certificate { .. }
+            | Self::NextCommittee { .. }
+            | Self::EpochStart { .. }
+            | Self::Stock
+            | Self::Promise { .. } => self,
+            _ => Self::Holdings,
+        }
     }
 
     /// What it asks for, whether or not that may come packed.

@@ -58,12 +58,12 @@ impl Supplying {
 
 impl Suspending {
     pub fn run(self, suspension: Suspension) -> Result<Report> {
-        let account = self.account.id(&self.source.roots)?;
+        let account = self.account.id_alone(&self.source.roots)?;
         self.acting.run(&self.source, &self.from, Action::Suspend { account, suspension })
     }
 
     pub fn lock(self, is_locked: bool) -> Result<Report> {
-        let account = self.account.id(&self.source.roots)?;
+        let account = self.account.id_alone(&self.source.roots)?;
         self.acting.run(&self.source, &self.from, Action::Lock { account, is_locked })
     }
 }

@@ -4,11 +4,13 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use crate::party::Party;
 use futures_util::FutureExt;
 use keyturn_chain::control::Holder;
 use keyturn_chain::{AccountId, Action, Reference, Rekeying};
 use keyturn_client::{
-    AccountFile, Client, Error, Light, Paid, PayOptions, Payer, Payment, Teller, Together, Wallet,
+    AccountFile, Client, Error, Light, Paid, Passholder, PayOptions, Payer, Payment, Teller,
+    Together, Wallet,
 };
 use keyturn_crypto::{Hash, Keyring, Owner, Signer, Suite};
 use keyturn_payments::may_be_frozen;
@@ -53,6 +55,10 @@ pub struct Replace {
     /// Make no keys, and ask for those or the holders of this account.json
     #[arg(long, value_name = "FILE", conflicts_with = "suite")]
     new_keys: Option<PathBuf>,
+    /// In a closed network, if the wallet lacks the account's keys: their fingerprint, as a validator's
+    /// operator reads it
+    #[arg(long, value_name = "FINGERPRINT")]
+    old_keys: Option<Hash>,
     #[command(flatten)]
     source: Source,
 }
@@ -71,6 +77,7 @@ pub struct Claim {
 impl Rekey {
     pub fn run(self) -> Result<Report> {
         let (wallet, store) = (Wallet::open(&self.wallet)?, store(&self.wallet)?);
+        Party::Path(self.wallet.clone()).id(&self.source.roots)?;
         let (prepared, mut keys) = (Prepared::of(&self.wallet), self.keys);
         if let Some(suite) = self.suite.filter(|_| !self.without_backup) {
             if !self.prepare && !can_ask() {
@@ -128,9 +135,17 @@ impl Replace {
         if given.as_ref().and_then(Owner::suite).unwrap_or(self.suite).strength() == 0 {
             return Err(failure(USAGE, "the new keys of every holder need a post-quantum scheme"));
         }
-        let id = Wallet::open(&self.wallet)?.id;
+        let id = Party::Path(self.wallet.clone()).id(&self.source.roots)?;
         let old = self.source.run("the account", async |light| {
-            let (account, _) = light.account(id).await?;
+            // A closed network shows a frozen account's keys only that they are frozen.
+            let (account, old) = match (self.old_keys, light.account(id).await) {
+                (_, Ok((account, _))) => (Some(account.clone()), account.keys.fingerprint()),
+                (_, Err(Error::Api { error, .. })) if let Some(old) = error.frozen_keys() => {
+                    (None, old)
+                }
+                (Some(old), Err(error)) if error.is_not_permitted() => (None, old),
+                (_, Err(error)) => return Err(error.into()),
+            };
             let retired = light.retired();
             let strength = given.as_ref().map(|keys| keys.strength_without(&retired));
             if strength.unwrap_or(self.suite.strength_without(&retired)) == 0 {
@@ -138,12 +153,14 @@ impl Replace {
                              retired: name one with --suite";
                 return Err(failure("refused", cause));
             }
-            if !may_be_frozen(&light, &account).await? {
+            if let Some(account) = &account
+                && !may_be_frozen(&light, account).await?
+            {
                 let cause = "the account is not frozen, so no grant could be claimed for it; \
                              `account rekey` replaces its keys";
                 return Err(failure("refused", cause));
             }
-            if account.keys.sole().is_none() && given.is_none() {
+            if account.is_some_and(|it| it.keys.sole().is_none()) && given.is_none() {
                 return Err(failure(
                     USAGE,
                     "the account has several holders; name the new ones with --new-keys",
@@ -152,7 +169,7 @@ impl Replace {
             if let Some(keys) = &given {
                 keyturn_client::require_unreplaced(&light, keys).await?;
             }
-            Ok(account.keys.fingerprint())
+            Ok(old)
         })?;
         let new = match given {
             Some(keys) => keys.fingerprint(),
@@ -174,6 +191,9 @@ impl Claim {
         let (grant, path) = grants::find(&list, Holder::Account(wallet.id))?;
         let signer =
             grants::signer_of(&store(&self.wallet)?.keyring().code(BAD_INPUT)?, grant.new)?;
+        let own = signer.clone();
+        let holder = Passholder::with_signers(Some(wallet.id), move || Ok(vec![own.clone()]));
+        self.source.roots.passes.add(holder.claiming(signer.keys().into(), path.clone()));
         let claim = Payment::new(
             Reference(rand::random()),
             Action::Claim { keys: signer.keys().into(), grant: path },

@@ -106,7 +106,7 @@ impl Amending {
 
 impl Add {
     pub fn run(self) -> Result<Report> {
-        let account = self.account.id(&self.amending.source.roots)?;
+        let account = self.account.id_alone(&self.amending.source.roots)?;
         self.amending.run(|register| self.moving.amendment(register, self.agent, account))
     }
 }

@@ -122,7 +122,7 @@ impl Draft {
             let single = Single {
                 reference: self.reference.clone(),
                 again: self.again,
-                action: Action::Pay { receiver: to.id(&self.source.roots)?, amount },
+                action: Action::Pay { receiver: to.id_alone(&self.source.roots)?, amount },
                 details: self.details.details(),
             };
             (payroll, purpose) = single.name(&self.source, &self.from)?;

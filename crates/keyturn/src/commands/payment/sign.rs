@@ -46,6 +46,7 @@ impl Sign {
         let is_sole = document.keys.sole().is_some() && document.new_keys().is_none();
         // An account that was given another wallet's keys has an id of its own.
         let is_given = |path| AccountFile::read(path).is_ok_and(|it| it.keys == document.keys);
+        self.from.passholder(roots)?.into_iter().for_each(|holder| roots.passes.add(holder));
         let has_its_keys = matches!(&self.from, Party::Path(path) if is_given(path));
         let ids = [sender, AccountId::of_kind(AccountKind::Lasting, &document.keys)];
         if is_sole && !has_its_keys && !ids.contains(&self.from.id(roots)?) {

@@ -4,7 +4,9 @@ use std::path::{Path, PathBuf};
 
 use keyturn_api::ErrorCode;
 use keyturn_chain::control::{AccountStatus, Change, Membership, Parameter};
-use keyturn_chain::{AccountId, AssetCode, AssetTerms, NewAsset, ValidatorId, Weight};
+use keyturn_chain::{
+    AccessChange, AccountId, AssetCode, AssetTerms, NewAsset, ValidatorId, Weight,
+};
 use keyturn_client::{AccountFile, Node};
 use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
 
@@ -47,6 +49,15 @@ pub struct Action {
     /// the columns holder, old_keys and new_keys. It takes the place of any earlier list
     #[arg(long, value_name = "FILE")]
     grant_keys: Option<PathBuf>,
+    /// Close the network for good: only validators and readers then see what is not their own
+    #[arg(long)]
+    close: bool,
+    /// Let the reader whose reader.json this is see everything; may be repeated
+    #[arg(long, value_name = "FILE")]
+    add_reader: Vec<PathBuf>,
+    /// Remove a reader, by its reader.json or the fingerprint of its keys; may be repeated
+    #[arg(long, value_name = "FILE")]
+    remove_reader: Vec<PathBuf>,
     /// Let the blocks' time fall back to the present, after wrong clocks have run it ahead
     #[arg(long)]
     set_time_back: bool,
@@ -102,7 +113,7 @@ impl Action {
             _ if !self.new => Ok(Some(Change::NameAsset(AssetTerms {
                 code,
                 decimals,
-                issuer: issuer.id(roots)?,
+                issuer: issuer.id_alone(roots)?,
             }))),
             Party::Path(path)
                 if let file = AccountFile::read_for_new_use(path)?
@@ -124,8 +135,25 @@ impl Action {
         }
     }
 
+    fn access_change(&self) -> Result<Option<Change>> {
+        let keys = |named: &PathBuf| match named.to_str().and_then(|it| it.parse().ok()) {
+            Some(fingerprint) => Ok(fingerprint),
+            None => ceremony::read_reader(named).map(|it| it.keys),
+        };
+        let change = AccessChange {
+            close: self.close,
+            add: self
+                .add_reader
+                .iter()
+                .map(|it| ceremony::read_reader(it))
+                .collect::<Result<_>>()?,
+            remove: self.remove_reader.iter().map(keys).collect::<Result<_>>()?,
+        };
+        Ok((change != AccessChange::default()).then_some(Change::Access(change)))
+    }
+
     pub fn change(self, roots: &Roots) -> Result<Change> {
-        let asset = self.asset_change(roots)?;
+        let (asset, access) = (self.asset_change(roots)?, self.access_change()?);
         let applicant = |path: &PathBuf| match Descriptor::read(path)? {
             Descriptor::Applicant(applicant) => Ok(applicant),
             other => Err(other.misplaced(path)),
@@ -155,6 +183,7 @@ impl Action {
                 None => Change::Suite(suite),
             }),
             asset,
+            access,
             (!self.retire.is_empty()).then(|| Change::Retire(self.retire.into_iter().collect())),
             self.protocol_version.map(Change::Version),
             (members != Membership::default()).then_some(Change::Members(members)),
@@ -168,7 +197,7 @@ impl Action {
             failure(
                 USAGE,
                 "a proposal has one action; only --add, --remove and --reweigh go together, and \
-                 so do the options for accounts and blocks",
+                 so do the options for accounts and blocks, and those for closing and readers",
             )
         })?;
         Ok(change)

@@ -19,6 +19,7 @@ use crate::operator::obstacles;
 use crate::operator::proposals::{self, Expected};
 use crate::operator::{NodeAccess, OperatorClient, Outcome, Proposed, REFUSED, Terms, grants};
 use crate::output::{Report, progress};
+use crate::passes::As;
 use crate::source::Roots;
 use crate::timeout::Timeout;
 
@@ -53,7 +54,12 @@ pub enum Command {
     /// Take back an approval, and ask to cancel the proposal, which takes more than two thirds
     Cancel(Ballot),
     /// Show the eras, the proposals, and whom they wait for
-    Show(Source),
+    Show {
+        #[command(flatten)]
+        source: Source,
+        #[command(flatten)]
+        who: As,
+    },
     /// Say whether a suite would pass the gate today, and whom to chase. It proposes nothing
     Check {
         #[command(flatten)]
@@ -137,9 +143,11 @@ impl Command {
                 ballot.approve(&Expected { keys, grants })
             }
             Self::Cancel(ballot) => ballot.cancel(),
-            Self::Show(Source { node, timeout }) => {
-                let link = NodeAccess::new(&node)?;
-                block_on(link.warning_if_old(timeout, show::report(link.node())))
+            Self::Show { source: Source { node, timeout }, who } => {
+                let roots = Roots::default();
+                let link = NodeAccess::with_passes(&node, who.passes(&roots)?)?;
+                let has_pass = who.holder(&roots)?.is_some();
+                block_on(link.warning_if_old(timeout, show::report(link.node(), has_pass)))
             }
             Self::Check { source: Source { node, timeout }, suite, min_ready } => {
                 let link = NodeAccess::new(&node)?;

@@ -9,8 +9,9 @@ use keyturn_chain::control::view::{
     ProposalView, QuotasView,
 };
 use keyturn_chain::control::{AccountRules, ProposalId};
-use keyturn_chain::{Epochs, Era, Height, LastingLimits, ValidatorId, Weight};
+use keyturn_chain::{Epochs, Era, Height, LastingLimits, Reader, ValidatorId, Weight};
 use keyturn_client::Node;
+use keyturn_crypto::Suite;
 use serde_json::Value;
 
 use crate::exposure::{self, Exposure};
@@ -18,20 +19,32 @@ use crate::failure::{Result, failure};
 use crate::operator::{last_schedule, obstacles, proposals};
 use crate::output::Report;
 
-pub async fn report(node: &Node) -> Result<Report> {
+pub async fn report(node: &Node, has_pass: bool) -> Result<Report> {
     // Like the schedule, the supply is as of the node's height, so that both are there in a halt.
     let query = StateQuery { stale: Some(true) };
-    let supply = node.get::<Supply>(paths::SUPPLY, &query);
+    let supply = async {
+        match node.get::<Supply>(paths::SUPPLY, &query).await {
+            Err(error) if error.is_not_permitted() && !has_pass => Ok(None),
+            supply => supply.map(Some),
+        }
+    };
     let (mut report, genesis, supply) =
         tokio::try_join!(last_schedule(node), node.genesis(), supply)?;
     proposals::correct(&mut report.governance);
     let view = &report.governance;
     let blocks = view.parameters.as_ref().map_or(genesis.first_block_settings(), |set| set.blocks);
-    let classical = Exposure::with_a_holder(&supply, |suite| suite.strength() == 0);
+    let is_classical = |suite: Suite| suite.strength() == 0;
+    let classical = supply.as_ref().map(|it| Exposure::with_a_holder(it, is_classical));
     let mut text = String::new();
     let declined = &report.declined;
-    Shown { view, declined, block_ms: blocks.block_ms, classical: &classical, supply: &supply }
-        .write(&mut text, &report.eras)?;
+    Shown {
+        view,
+        declined,
+        block_ms: blocks.block_ms,
+        classical: classical.as_ref(),
+        supply: supply.as_ref(),
+    }
+    .write(&mut text, &report.eras)?;
     let mut fields = serde_json::to_value(&report)?;
     if has_line_break(&fields) {
         let cause =
@@ -74,8 +87,14 @@ struct Shown<'a> {
     /// Those whose declines have postponed the pending proposal.
     declined: &'a [ValidatorId],
     block_ms: u32,
-    classical: &'a Exposure,
-    supply: &'a Supply,
+    classical: Option<&'a Exposure>,
+    /// `None` if a closed network does not show it.
+    supply: Option<&'a Supply>,
+}
+
+fn or_hidden(exposure: Option<&Exposure>) -> String {
+    exposure
+        .map_or("a validator or a reader sees how much, with --as".to_owned(), Exposure::to_string)
 }
 
 impl Shown<'_> {
@@ -90,6 +109,12 @@ impl Shown<'_> {
             writeln!(out, "  from height {from_height}: {suite}")?;
         }
         view.parameters.iter().try_for_each(|set| self.write_parameters(out, set))?;
+        if view.access.is_closed {
+            writeln!(out, "  access      closed")?;
+        }
+        for Reader { name, keys } in &view.access.readers {
+            writeln!(out, "  reader      {name:?}, with the keys {keys}")?;
+        }
         match &view.pending {
             Some(pending) => self.write_pending(out, pending)?,
             None => {
@@ -180,12 +205,15 @@ impl Shown<'_> {
                  from one account"
             )?;
         }
-        writeln!(out, "  classical   {classical}: {}", self.classical)?;
+        writeln!(out, "  classical   {classical}: {}", or_hidden(self.classical))?;
         for &scheme in &self.view.retired {
             let status = self.view.statuses().map_or(*classical, |all| all.of_scheme(scheme));
-            let exposed = Exposure::with_a_holder(self.supply, |suite| {
-                suite.contains(scheme) && suite.strength_without(&self.view.retired) == 0
+            let exposed = self.supply.map(|supply| {
+                Exposure::with_a_holder(supply, |suite| {
+                    suite.contains(scheme) && suite.strength_without(&self.view.retired) == 0
+                })
             });
+            let exposed = or_hidden(exposed.as_ref());
             writeln!(out, "  retired     {scheme}, {status}: {exposed}")?;
         }
         if *grants > 0 {
@@ -208,7 +236,12 @@ impl Shown<'_> {
     }
 
     fn write_catch(&self, out: &mut String, proposal: &ProposalView) -> fmt::Result {
-        let (caught, freed) = exposure::effects(self.view, proposal, self.supply);
+        let Some(supply) = self.supply else {
+            let moves =
+                proposal.classical_accounts.is_some() || !proposal.retired_accounts.is_empty();
+            return if moves { writeln!(out, "  concerns    {}", or_hidden(None)) } else { Ok(()) };
+        };
+        let (caught, freed) = exposure::effects(self.view, proposal, supply);
         caught.iter().try_for_each(|caught| writeln!(out, "  freezes     {caught}"))?;
         freed.iter().try_for_each(|freed| {
             let is_classical = proposal.prospect.classical == Some(ClassicalEffect::Unfreezes);

@@ -111,7 +111,8 @@ impl Named {
 impl Draw {
     fn run(self) -> Result<Report> {
         let out = Destination::new(&self.out)?.apart_from(&self.file)?;
-        let (network, settler) = (self.roots.genesis()?.hash(), self.settler.id(&self.roots)?);
+        let (network, settler) =
+            (self.roots.genesis()?.hash(), self.settler.id_alone(&self.roots)?);
         let terms = Terms::from_csv(network, &self.name, settler, &self.file)?;
         out.write_json(&terms)?;
         Ok(check::unchecked(&terms))

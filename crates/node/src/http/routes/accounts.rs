@@ -2,18 +2,18 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
+use axum::{Extension, Json};
 use keyturn_api::limits::MAX_HOLDS;
 use keyturn_api::{
-    AccountRecord, ApiError, AssetRecord, BINARY, Encoded, ErrorCode, HoldProofs, HoldRecord,
-    HoldersGroup, Holding, Standings, StandingsQuery, StateQuery, Supply, paths,
+    AccountRecord, ApiError, AssetRecord, Assets, BINARY, Encoded, ErrorCode, HoldProofs,
+    HoldRecord, HoldersGroup, Holding, Standings, StandingsQuery, StateQuery, Supply, paths,
 };
-use keyturn_chain::control::{AccountStatus, Statuses};
-use keyturn_chain::{Account, AccountId, AccountProof, Amount, Header, TransferId, decode, encode};
+use keyturn_chain::{AccountId, AccountProof, Amount, Header, TransferId, decode, encode};
 
 use super::transfers::require_at_most;
 use crate::http::App;
+use crate::http::access::{Need, Sight, is_frozen};
 use crate::http::extract::{Answer, HeldBlocks, Path, Payload, Query, malformed, typed};
 use crate::reader::Reader;
 
@@ -33,7 +33,7 @@ pub async fn account(
     app.require_current(query.stale).await?;
     let (proof, header) = prove(&reader, &id)?;
     let suite = proof.account.keys.suite().expect("every account has keys");
-    let frozen = reader.ledger(|at| is_frozen(at.state.governance().statuses(), &proof.account))?;
+    let frozen = reader.ledger(|at| is_frozen(&at.state, &proof.account))?;
     let standing = proof.account.standing;
     let terms = reader.ledger(|at| at.state.governance().asset_terms(standing.asset()).copied())?;
     Ok(Json(AccountRecord {
@@ -56,12 +56,15 @@ pub async fn account(
 }
 
 /// Which of some accounts do not exist, and which are frozen.
+///
+/// A closed network tells an account only whether others exist, and their assets.
 #[utoipa::path(get, path = paths::STANDINGS, tag = "accounts", params(StandingsQuery), responses(
     (status = OK, body = Standings),
 ))]
 pub async fn standings(
     Query(query): Query<StandingsQuery>,
     State(app): State<Arc<App>>,
+    sight: Option<Extension<Sight>>,
     reader: Reader,
 ) -> Answer<Json<Standings>> {
     app.require_current(None).await?;
@@ -72,23 +75,20 @@ pub async fn standings(
     }
     let mut standings = Standings::default();
     reader.ledger(|ledger| {
-        let statuses = ledger.state.governance().statuses();
         for id in ids {
+            let is_shown = sight.as_ref().is_some_and(|it| it.meets(Need::Account(id)));
             let account = ledger.state.account(&id);
-            let open = account.as_ref().filter(|it| !it.standing.suspension().stops_credits());
+            let open = (account.as_ref())
+                .filter(|it| !(is_shown && it.standing.suspension().stops_credits()));
             standings.takes.push(open.map(|it| it.standing.asset()));
             match account {
                 None => standings.unknown.push(id),
-                Some(account) if is_frozen(statuses, &account) => standings.frozen.push(id),
+                Some(it) if is_shown && is_frozen(&ledger.state, &it) => standings.frozen.push(id),
                 Some(_) => {}
             }
         }
     })?;
     Ok(Json(standings))
-}
-
-fn is_frozen(statuses: Statuses<'_>, account: &Account) -> bool {
-    statuses.of(account.keys.suites()) == AccountStatus::Frozen || account.standing.is_locked()
 }
 
 /// The account at the tip, and the tip's header unless that is genesis.
@@ -97,6 +97,28 @@ pub fn prove(reader: &Reader, id: &AccountId) -> Result<(AccountProof, Option<He
         Some(proof) => Ok((proof, ledger.header.clone())),
         None => Err(ErrorCode::NotFound.because(format!("no account {id} at {}", ledger.height))),
     })?
+}
+
+/// Each asset's terms and supply, with their proof.
+#[utoipa::path(get, path = paths::ASSETS, tag = "accounts", params(StateQuery), responses(
+    (status = OK, body = Assets),
+))]
+pub async fn assets(
+    Query(query): Query<StateQuery>,
+    State(app): State<Arc<App>>,
+    blocks: HeldBlocks,
+) -> Answer<Json<Assets>> {
+    let reader = blocks.accepting(query.stale).await?;
+    app.require_current(query.stale).await?;
+    Ok(Json(reader.ledger(|at| {
+        let proved = at.state.prove_assets().map(Encoded).zip(at.header.clone().map(Encoded));
+        let (proof, header) = proved.unzip();
+        Assets {
+            assets: AssetRecord::all(at.state.assets(), |_| std::iter::empty()),
+            proof,
+            header,
+        }
+    })?))
 }
 
 /// All money, by the suite of the keys that hold it.
@@ -146,6 +168,7 @@ pub async fn hold(
     Path(id): Path<TransferId>,
     Query(query): Query<StateQuery>,
     State(app): State<Arc<App>>,
+    Extension(sight): Extension<Sight>,
     blocks: HeldBlocks,
 ) -> Answer<Json<HoldRecord>> {
     let reader = blocks.accepting(query.stale).await?;
@@ -153,7 +176,8 @@ pub async fn hold(
     let (height, proved) =
         reader.ledger(|at| (at.height, at.state.prove_hold(&id).zip(at.header.clone())))?;
     let absent = || ErrorCode::NotFound.because(format!("no hold {id} is open at {height}"));
-    let (proof, header) = proved.ok_or_else(absent)?;
+    let shown = proved.filter(|(proof, _)| sight.meets(Need::Hold(&proof.hold.pledge)));
+    let (proof, header) = shown.ok_or_else(|| sight.blur(absent()))?;
     Ok(Json(HoldRecord::new(proof, header)))
 }
 
@@ -165,12 +189,17 @@ pub async fn hold(
     request_body(content(("application/octet-stream"))),
     responses((status = OK, content(("application/octet-stream")))),
 )]
-pub async fn holds(blocks: HeldBlocks, payload: Payload) -> Answer {
+pub async fn holds(
+    Extension(sight): Extension<Sight>,
+    blocks: HeldBlocks,
+    payload: Payload,
+) -> Answer {
     let ids: Vec<TransferId> = decode(&payload.bytes).map_err(malformed)?;
     require_at_most(MAX_HOLDS, "holds", ids.len())?;
     let (header, open, (state, nodes)) = blocks.accepting(Some(true)).await?.ledger(|at| {
-        let open = ids.iter().filter_map(|id| at.state.hold_with_slot(id)).collect();
-        (at.header.clone(), open, at.state.hold_tree())
+        let open = ids.iter().filter_map(|id| at.state.hold_with_slot(id));
+        let shown = open.filter(|(_, hold)| sight.meets(Need::Hold(&hold.pledge))).collect();
+        (at.header.clone(), shown, at.state.hold_tree())
     })?;
     let proofs = header.and_then(|header| HoldProofs::new(header, state, open, nodes));
     Ok(typed(BINARY, encode(&proofs)))

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::State;
 use keyturn_api::limits::MAX_REFERENCES;
 use keyturn_api::{BINARY, EnvelopeQuery, Envelopes, paths};
@@ -10,6 +11,7 @@ use keyturn_store::ChainStore;
 
 use super::transfers::require_at_most;
 use crate::http::App;
+use crate::http::access::{Need, Sight};
 use crate::http::extract::{Answer, HeldBlocks, Path, Payload, Query, malformed, typed};
 use crate::reader::{Effort, Reader};
 
@@ -21,18 +23,33 @@ use crate::reader::{Effort, Reader};
     request_body(content(("application/octet-stream"))),
     responses((status = OK, content(("application/octet-stream")))),
 )]
-pub async fn facts(State(app): State<Arc<App>>, blocks: HeldBlocks, payload: Payload) -> Answer {
+pub async fn facts(
+    State(app): State<Arc<App>>,
+    Extension(sight): Extension<Sight>,
+    blocks: HeldBlocks,
+    payload: Payload,
+) -> Answer {
     let facts: Arc<[Fact]> = decode::<Vec<_>>(&payload.bytes).map_err(malformed)?.into();
     require_at_most(MAX_REFERENCES, "facts", facts.len())?;
+    let prove = async |reader: &Reader| {
+        let Some(mut proofs) = reader.prove_facts(facts.clone()).await? else { return Ok(None) };
+        proofs.inclusions.retain(|(at, inclusion)| {
+            sight.meets(match &facts[*at as usize] {
+                Fact::Order(order) => Need::Transfer(order, inclusion.entry.outcome),
+                Fact::End(pledge) => Need::Hold(pledge),
+            })
+        });
+        Answer::Ok((!proofs.inclusions.is_empty()).then_some(proofs))
+    };
     let search = async |reader: Reader| {
         let searched = reader.tip()?;
-        let proofs = reader.prove_facts(facts.clone()).await?;
+        let proofs = prove(&reader).await?;
         let has_all = proofs.as_ref().map_or(0, |it| it.inclusions.len()) == facts.len();
         // Leaving one out is a "not found", which must reflect every block committed by now.
         if has_all || app.await_present().await? <= searched {
             return Ok(proofs);
         }
-        Ok(reader.prove_facts(facts).await?)
+        prove(&reader).await
     };
     Ok(typed(BINARY, encode(&blocks.find(search).await?)))
 }

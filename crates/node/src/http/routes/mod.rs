@@ -14,6 +14,7 @@ mod register;
 mod rendered;
 mod sent;
 mod statement;
+mod tokens;
 mod transfers;
 
 use std::sync::Arc;
@@ -32,8 +33,8 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub use self::commits::SharedCommits;
-use super::App;
 use super::extract::{Answer, Failure};
+use super::{App, access};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -57,6 +58,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(node::metrics))
         .routes(routes!(common::openapi))
         .routes(routes!(node::page))
+        .routes(routes!(tokens::token))
         .routes(routes!(transfers::submit))
         .routes(routes!(transfers::transfer))
         .routes(routes!(transfers::reference))
@@ -64,6 +66,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(log::log_entries))
         .routes(routes!(accounts::account))
         .routes(routes!(accounts::standings))
+        .routes(routes!(accounts::assets))
         .routes(routes!(accounts::supply))
         .routes(routes!(accounts::hold))
         .routes(routes!(accounts::holds))
@@ -90,6 +93,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(archive::genesis_snapshot))
         .split_for_parts();
     let router = router.route_layer(middleware::from_fn_with_state(app.clone(), doubt_absence));
+    let router = router.route_layer(middleware::from_fn_with_state(app.clone(), access::guard));
     common::described(router, description)
         .layer(middleware::map_response_with_state(app.clone(), count))
         .with_state(app)
@@ -102,6 +106,7 @@ pub fn classify(method: &Method, uri: &Uri) -> Class {
         || uri.query().is_some_and(|it| it.contains("transfers=true") || it.contains('%'));
     match uri.path() {
         paths::TRANSFERS | paths::CONTROLS if method == Method::POST => Class::Payment,
+        paths::TOKENS => Class::Proof,
         paths::READY | paths::HEALTH | paths::HANDOVERS | paths::HANDOVER_DIFFS => Class::Proof,
         paths::COMMITS if !asks_for_bodies() => Class::Proof,
         path if path.ends_with("/evidence") => Class::Proof,

@@ -3,10 +3,10 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::IntoResponse;
+use axum::{Extension, Json};
 use borsh::BorshDeserialize;
 use futures_util::stream;
 use keyturn_api::frames::frame;
@@ -21,6 +21,7 @@ use tokio::sync::mpsc::unbounded_channel;
 
 use crate::admission::Client;
 use crate::http::App;
+use crate::http::access::{Caller, Need, Sight};
 use crate::http::extract::{
     Answer, Form, HeldBlocks, Path, Payload, Query, failed, malformed, streamed,
 };
@@ -48,6 +49,7 @@ const MALFORMED_BYTES: usize = 512;
 pub async fn submit(
     State(app): State<Arc<App>>,
     Query(query): Query<SubmissionQuery>,
+    caller: Caller,
     payload: Payload,
 ) -> Answer {
     let room = app
@@ -56,16 +58,17 @@ pub async fn submit(
     app.require_caught_up()?;
     room.map_err(|error| app.blame_disk(error))?;
     match payload.form {
-        Form::Binary => submit_binary(&app, payload, query.joint_proofs.unwrap_or(false)),
+        Form::Binary => submit_binary(&app, caller, payload, query.joint_proofs.unwrap_or(false)),
         Form::Json if query.joint_proofs == Some(true) => {
             Err(malformed("joint_proofs: only a binary answer has those"))
         }
-        Form::Json => submit_json(&app, payload).await,
+        Form::Json => submit_json(&app, caller, payload).await,
     }
 }
 
 fn submit_binary(
     app: &App,
+    caller: Caller,
     Payload { bytes, connection, .. }: Payload,
     joins_proofs: bool,
 ) -> Answer {
@@ -80,11 +83,11 @@ fn submit_binary(
         let next = payments + transfer.order.member_count() as u32;
         (std::mem::replace(&mut payments, next), transfer)
     };
-    let transfers = transfers.into_iter().map(with_index).collect();
+    let transfers = Vec::from_iter(transfers.into_iter().map(with_index));
     // No more than one frame a payment goes in, and the connection is charged for each.
     let (frames, mut unsent) = unbounded_channel();
     let client = Client::at(connection.address);
-    app.admission.submit(client, transfers, move |reply| {
+    let reply = caller.screening(&transfers, move |reply| {
         let Some(room) = connection.reserve(FRAME_COPIES * reply.quoted_bytes()) else { return };
         let bytes = match joins_proofs {
             true => frame(&reply.with_joint_proof()),
@@ -93,13 +96,14 @@ fn submit_binary(
         drop(room);
         drop(frames.send(connection.hold(bytes.into())));
     });
+    app.admission.submit(client, transfers, reply);
     let frames = stream::poll_fn(move |context| {
         unsent.poll_recv(context).map(|frame| frame.map(Ok::<_, Infallible>))
     });
     Ok(streamed(BINARY, Body::from_stream(frames)))
 }
 
-async fn submit_json(app: &App, payload: Payload) -> Answer {
+async fn submit_json(app: &App, caller: Caller, payload: Payload) -> Answer {
     let (texts, is_alone) = match payload.json()? {
         Submission { transfer: Some(one), transfers: None } => (vec![one], true),
         Submission { transfer: None, transfers: Some(many) } => (many, false),
@@ -107,7 +111,7 @@ async fn submit_json(app: &App, payload: Payload) -> Answer {
     };
     let is_bulk = |it: Transfer| it.order.action.is_bulk();
     let gets_no_list = is_alone && !parse(&texts[0]).is_ok_and(is_bulk);
-    let mut results = settle(app, &payload, &texts).await?;
+    let mut results = settle(app, caller, &payload, &texts).await?;
     Ok(match results.pop_if(|_| gets_no_list) {
         Some(result) => match &result {
             TransferResult::Failed { error, .. } => failed(error.code, &result),
@@ -117,7 +121,12 @@ async fn submit_json(app: &App, payload: Payload) -> Answer {
     })
 }
 
-async fn settle(app: &App, payload: &Payload, texts: &[String]) -> Answer<Vec<TransferResult>> {
+async fn settle(
+    app: &App,
+    caller: Caller,
+    payload: &Payload,
+    texts: &[String],
+) -> Answer<Vec<TransferResult>> {
     require_at_most(MAX_TRANSFERS, "transfers", texts.len())?;
     // One for each result: the payment as its receipt is made from it, or why there is none.
     let (mut parsed, mut transfers) = (Vec::new(), Vec::new());
@@ -137,11 +146,12 @@ async fn settle(app: &App, payload: &Payload, texts: &[String]) -> Answer<Vec<Tr
     let _errors = payload.connection.reserve(MALFORMED_BYTES * unparsed).ok_or_else(closed)?;
     let (sender, mut progress) = unbounded_channel();
     let connection = payload.connection.clone();
-    app.admission.submit(Client::at(connection.address), transfers, move |reply| {
+    let reply = caller.screening(&transfers, move |reply| {
         if let Some(room) = connection.reserve(JSON_COPIES * reply.quoted_bytes()) {
             drop(sender.send((reply.with_paths(), room)));
         }
     });
+    app.admission.submit(Client::at(payload.connection.address), transfers, reply);
     let failure = |error| TransferResult::Failed { error, first: None };
     let mut results: Vec<_> = parsed.iter().map(|one| one.clone().err().map(failure)).collect();
     let mut charges = Vec::new();
@@ -207,11 +217,21 @@ fn result(is_own: bool, height: Height, first: Proved) -> TransferResult {
 )]
 pub async fn transfer(
     Path(id): Path<TransferId>,
+    Extension(sight): Extension<Sight>,
     blocks: HeldBlocks,
 ) -> Answer<Json<TransferRecord>> {
     let search = async |reader: Reader| {
-        let (height, position) = reader.find_transfer(id).await?;
-        record(&reader, height, position).await
+        let (height, position) = reader.find_transfer(id).await.map_err(|it| sight.blur(it))?;
+        let found = record(&reader, height, position).await?;
+        let receipt = &found.receipt.0;
+        if sight.meets(Need::Transfer(&receipt.transfer.order, receipt.outcome)) {
+            return Ok(found);
+        }
+        // It gets the very answer of an id that nothing has, at the same heights.
+        let mut absent = id;
+        absent.0[31] ^= 1;
+        let miss = reader.find_transfer(absent).await.err();
+        Err(sight.blur(miss.unwrap_or_else(|| Need::AnyAccount.refusal())).into())
     };
     blocks.find(search).await
 }

@@ -1,17 +1,35 @@
-//! TLS toward the bank's own systems, under a certificate of the bank's.
+//! TLS toward callers, under a certificate of the operator's.
 
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use keyturn_files::files;
-use keyturn_serve::server::TlsAcceptor;
+use rustls::client::verify_server_name;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::WebPkiClientVerifier;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{RootCertStore, ServerConfig};
+
+use crate::server::TlsAcceptor;
+
+/// A server's own certificate.
+pub struct Certificate(CertificateDer<'static>);
+
+impl Certificate {
+    /// Reads the first of a chain in PEM.
+    pub fn read(path: &Path) -> Result<Self> {
+        Ok(Self(certificates(path)?.swap_remove(0)))
+    }
+
+    /// Whether it is issued for `host`, which is a name or an address.
+    pub fn is_for(&self, host: &str) -> bool {
+        let both = ParsedCertificate::try_from(&self.0).ok().zip(ServerName::try_from(host).ok());
+        both.is_some_and(|(parsed, name)| verify_server_name(&parsed, &name).is_ok())
+    }
+}
 
 /// Reads a chain of certificates and its private key, both in PEM. With `client_ca`, each caller must
 /// show a certificate that one of the authorities in that file has issued.

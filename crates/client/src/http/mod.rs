@@ -1,5 +1,8 @@
 //! The connection to one node, which may be behind a proxy.
 
+mod name;
+mod tokens;
+
 use std::fmt;
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -8,55 +11,61 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use keyturn_api::frames::FrameReader;
 use keyturn_api::limits::MAX_FRAME_BYTES;
-use keyturn_api::{BINARY, ErrorBody, ErrorCode};
-use keyturn_chain::decode;
+use keyturn_api::{BINARY, ErrorBody, ErrorCode, TOKEN_HEADER};
+use keyturn_chain::{AccountId, decode};
+use keyturn_crypto::Hash;
 use parking_lot::Mutex;
 use reqwest::header::{ACCEPT, CONTENT_TYPE};
-use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
+use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout, timeout_at};
 
+pub use self::name::NodeName;
+use self::tokens::{Tokens, account_in};
 use crate::connections::Connections;
-use crate::{Error, Result};
+use crate::{Error, Passes, Result};
 
 /// A long answer has no deadline, but must bring this many more bytes within each such time.
 const LEAST_PROGRESS: (usize, Duration) = (64 << 10, Duration::from_secs(5));
 /// A node's own messages are shorter.
 const MAX_MESSAGE_BYTES: usize = 2000;
 
-/// One node's HTTP API, typed. It verifies nothing and retries nothing. Clones share a connection.
+/// One node's HTTP API, typed. It verifies nothing, and retries only with a new token. Clones share a connection.
 #[derive(Clone)]
 pub struct Node(Arc<Endpoint>);
 
 struct Endpoint {
     /// With any user name and password, so it is never shown.
     base: String,
-    shown: String,
+    name: NodeName,
     connections: Mutex<Connections>,
+    tokens: Tokens,
 }
 
 impl Node {
     /// `url` is a base URL such as `http://127.0.0.1:7000`. A user name and password in it are sent
     /// as basic authentication, and are never shown. It connects on first use.
     pub fn new(url: &str) -> Result<Self> {
-        let parsed = Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
-        // An `@` in the path is the end of a password that holds a `/`.
-        let is_base = |url: &Url| {
-            url.query().is_none() && url.fragment().is_none() && !url.path().contains('@')
-        };
-        let mut parsed = parsed.filter(is_base).ok_or_else(|| Error::BadUrl(censored(url)))?;
-        let base = parsed.as_str().trim_end_matches('/').to_owned();
-        parsed.set_password(None).and(parsed.set_username("")).expect("the URL has a host");
-        let shown = parsed.as_str().trim_end_matches('/').to_owned();
-        let connections = Connections::new(&parsed);
-        let connections = connections.map_err(|error| unreachable(&shown, error))?.into();
-        Ok(Self(Arc::new(Endpoint { base, shown, connections })))
+        Self::with_passes(url, Passes::default(), None)
+    }
+
+    /// The same, for a node that may ask for `passes`. `network` is the genesis hash, if that is known.
+    pub fn with_passes(url: &str, passes: Passes, network: Option<Hash>) -> Result<Self> {
+        let (name, base) = NodeName::split(url)?;
+        let connections = Connections::new(name.url());
+        let connections = connections.map_err(|error| unreachable(name.as_str(), error))?.into();
+        Ok(Self(Arc::new(Endpoint {
+            base,
+            name,
+            connections,
+            tokens: Tokens::new(passes, network),
+        })))
     }
 
     /// Its base URL, without any user name and password.
     pub fn url(&self) -> &str {
-        &self.0.shown
+        self.0.name.as_str()
     }
 
     /// Gets JSON. `query` is `&()` for none.
@@ -93,8 +102,17 @@ impl Node {
         Ok(self.frames(self.ask_for_binary(path, query).await?))
     }
 
-    pub(crate) async fn post_for_frames<T>(&self, path: &str, body: Vec<u8>) -> Result<Frames<T>> {
-        Ok(self.frames(self.post_bytes(path, body).await?))
+    /// Posts orders of these `senders`, with those of their tokens that are at hand. It waits for none.
+    pub(crate) async fn post_orders<T>(
+        &self,
+        path: &str,
+        body: Vec<u8>,
+        senders: impl FnOnce() -> Vec<AccountId>,
+    ) -> Result<Frames<T>> {
+        let senders = if self.0.tokens.may_be_needed() { senders() } else { Vec::new() };
+        let tokens = self.tokens_at_hand(&senders, true).await;
+        let response = self.exchange(Method::POST, path, &binary_post(body), &tokens).await?;
+        Ok(Frames { tokens, ..self.frames(self.accepted(Method::POST, response).await?) })
     }
 
     pub(crate) async fn post_binary<T: BorshDeserialize>(
@@ -102,21 +120,12 @@ impl Node {
         path: &str,
         body: Vec<u8>,
     ) -> Result<T> {
-        self.binary(self.post_bytes(path, body).await?).await
-    }
-
-    async fn post_bytes(&self, path: &str, body: Vec<u8>) -> Result<Response> {
-        let body = bytes::Bytes::from(body);
-        let fill = |request: RequestBuilder| {
-            request.header(ACCEPT, BINARY).header(CONTENT_TYPE, BINARY).body(body.clone())
-        };
-        self.send(Method::POST, path, fill).await
+        self.binary(self.send(Method::POST, path, binary_post(body)).await?).await
     }
 
     /// Leaves its connections to the requests that are using them, and opens new ones.
     pub(crate) fn reconnect(&self) {
-        let url = Url::parse(self.url()).expect("it was parsed before");
-        if let Ok(fresh) = Connections::new(&url) {
+        if let Ok(fresh) = Connections::new(self.0.name.url()) {
             *self.0.connections.lock() = fresh;
         }
     }
@@ -152,6 +161,7 @@ impl Node {
             response,
             reader: FrameReader::default(),
             received: 0,
+            tokens: Vec::new(),
             item: PhantomData,
         }
     }
@@ -162,9 +172,39 @@ impl Node {
         path: &str,
         fill: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Response> {
+        let about = Vec::from_iter(account_in(path));
+        let tokens = self.tokens_at_hand(&about, false).await;
+        let response = self.exchange(method.clone(), path, &fill, &tokens).await?;
+        let lacks_token = response.status() == StatusCode::UNAUTHORIZED;
+        match self.accepted(method.clone(), response).await {
+            Err(refusal) if lacks_token && refusal.api_code() == Some(ErrorCode::NotPermitted) => {
+                let tokens = self.new_tokens(&about, &tokens).await?;
+                if tokens.is_empty() {
+                    return Err(refusal);
+                }
+                let response = self.exchange(method.clone(), path, &fill, &tokens).await?;
+                self.accepted(method, response).await
+            }
+            answer => answer,
+        }
+    }
+
+    async fn exchange(
+        &self,
+        method: Method,
+        path: &str,
+        fill: &impl Fn(RequestBuilder) -> RequestBuilder,
+        tokens: &[String],
+    ) -> Result<Response> {
         let url = format!("{}{path}", self.0.base);
-        let sent = self.transmit(|http| fill(http.request(method.clone(), &url))).await;
-        let response = sent.map_err(|error| unreachable(self.url(), error))?;
+        let request = |http: &reqwest::Client| match fill(http.request(method.clone(), &url)) {
+            request if tokens.is_empty() => request,
+            request => request.header(TOKEN_HEADER, tokens.join(",")),
+        };
+        self.transmit(request).await.map_err(|error| unreachable(self.url(), error))
+    }
+
+    async fn accepted(&self, method: Method, response: Response) -> Result<Response> {
         let status = response.status();
         if status.is_success() {
             return Ok(response);
@@ -237,6 +277,11 @@ impl fmt::Debug for Node {
     }
 }
 
+fn binary_post(body: Vec<u8>) -> impl Fn(RequestBuilder) -> RequestBuilder {
+    let body = bytes::Bytes::from(body);
+    move |request| request.header(ACCEPT, BINARY).header(CONTENT_TYPE, BINARY).body(body.clone())
+}
+
 /// Text that was meant as a URL, without anything that may be a password or a token. A comma in a
 /// password cuts a list of URLs there, so the `@` may be missing.
 fn censored(text: &str) -> String {
@@ -262,6 +307,8 @@ pub struct Frames<T> {
     response: Response,
     reader: FrameReader,
     received: usize,
+    /// Those that went with its orders.
+    tokens: Vec<String>,
     item: PhantomData<fn() -> T>,
 }
 
@@ -272,6 +319,12 @@ impl<T> fmt::Debug for Frames<T> {
 }
 
 impl<T: BorshDeserialize> Frames<T> {
+    /// For an answer with `not_permitted` in it: whether the node has given new tokens for any of these
+    /// `senders`, with which their orders are worth sending again.
+    pub(crate) async fn renews_tokens(&self, senders: &[AccountId]) -> Result<bool> {
+        Ok(!self.node.new_tokens(senders, &self.tokens).await?.is_empty())
+    }
+
     /// How many bytes have come so far.
     pub fn received(&self) -> usize {
         self.received

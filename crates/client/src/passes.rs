@@ -1,0 +1,219 @@
+//! Whose keys a client shows to the nodes of a closed network.
+
+use std::fmt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use itertools::Itertools;
+use keyturn_api::{Encoded, MAX_PASS_SIGNERS, MAX_TOKENS, TokenRequest};
+use keyturn_chain::AccountId;
+use keyturn_chain::control::GrantPath;
+use keyturn_chain::pass::{KeyProofs, Pass, SignedPass};
+use keyturn_crypto::{Hash, Keyring, Owner, Signer, try_signing};
+use keyturn_files::{FileError, ReaderDir, read_private};
+use parking_lot::{Mutex, RwLock};
+
+use crate::{Error, Result};
+
+/// Of each scheme, only so many of the newest keys sign.
+const KEYS_A_SCHEME: usize = 8;
+
+/// An account, a validator or a reader, with the means to make its passes.
+#[derive(Clone)]
+pub struct Passholder {
+    /// `None` for a validator or a reader.
+    pub(crate) account: Option<AccountId>,
+    means: Means,
+    /// Whether its keys are a copy, which a change of keys leaves behind.
+    is_copy: bool,
+}
+
+#[derive(Clone)]
+enum Means {
+    Keys { source: Arc<KeySource>, grant: Option<Box<(Owner, GrantPath)>> },
+    Signed(Arc<SignedPass>),
+}
+
+/// Keys are read only once a node asks for a pass, and again if it refuses one.
+struct KeySource {
+    read: Box<dyn Fn() -> Result<Vec<Signer>> + Send + Sync>,
+    last: Mutex<Option<Vec<Signer>>>,
+}
+
+impl Passholder {
+    /// Each signer that `read` gives signs by itself.
+    pub fn with_signers(
+        account: Option<AccountId>,
+        read: impl Fn() -> Result<Vec<Signer>> + Send + Sync + 'static,
+    ) -> Self {
+        let source = Arc::new(KeySource { read: Box::new(read), last: Mutex::default() });
+        Self { account, means: Means::Keys { source, grant: None }, is_copy: false }
+    }
+
+    /// An account, or with `None` a validator. `keyring` lists its keys, or those of one of its holders.
+    pub fn with_keys(
+        account: Option<AccountId>,
+        keyring: impl Fn() -> Result<Keyring> + Send + Sync + 'static,
+    ) -> Self {
+        Self::with_signers(account, move || Ok(each_alone(keyring()?)))
+    }
+
+    /// The reader whose keys `keyturn reader new` has put in `directory`.
+    pub fn reader(directory: &Path) -> Self {
+        let directory = ReaderDir::new(directory);
+        Self::with_signers(None, move || Ok(vec![directory.signer()?]))
+    }
+
+    /// The bearer of the pass that `keyturn pass new` has written to `file`.
+    pub fn from_file(file: &Path) -> Result<Self> {
+        let not_a_pass = |_| FileError::at(file)("it is no file from `keyturn pass new`");
+        let TokenRequest { pass } =
+            serde_json::from_slice(&read_private(file)?).map_err(not_a_pass)?;
+        Ok(Self {
+            account: pass.0.pass.account,
+            means: Means::Signed(pass.0.into()),
+            is_copy: false,
+        })
+    }
+
+    /// For a frozen account, whose keys here are among the `new` ones that a proposal has granted it.
+    pub fn claiming(mut self, new: Owner, path: GrantPath) -> Self {
+        if let Means::Keys { grant, .. } = &mut self.means {
+            *grant = Some((new, path).into());
+        }
+        self
+    }
+
+    /// The same keys, as those of a holder of the joint `account`. `None` unless they are an account's.
+    pub fn holding(&self, account: AccountId) -> Option<Self> {
+        let can = self.account.is_some() && matches!(self.means, Means::Keys { .. });
+        can.then(|| Self { account: Some(account), ..self.clone() })
+    }
+
+    /// A pass for `nodes`, which are base URLs. One from a file stays as it is. This may wait for a token
+    /// or a signer.
+    pub fn sign(&self, network: &Hash, nodes: Vec<String>, until_ms: u64) -> Result<TokenRequest> {
+        let (source, grant) = match &self.means {
+            Means::Signed(signed) => return Ok(TokenRequest { pass: Encoded((**signed).clone()) }),
+            Means::Keys { source, grant } => (source, grant.as_deref().cloned()),
+        };
+        let signers = {
+            let mut last = source.last.lock();
+            let known = last.take().map_or_else(&source.read, Ok)?;
+            last.insert(known).clone()
+        };
+        let pass = Pass { account: self.account, nodes, until_ms };
+        // An old key that fails must not stop those that count.
+        let sign = |it| try_signing(|| KeyProofs::sign(std::slice::from_ref(it), network, &pass));
+        let (proofs, failures): (Vec<_>, Vec<_>) = signers.iter().map(sign).partition_result();
+        if proofs.is_empty() {
+            let cause =
+                failures.first().map_or("there are no keys".to_owned(), ToString::to_string);
+            return Err(Error::Unsigned(cause));
+        }
+        let proofs = KeyProofs(proofs.into_iter().flat_map(|it| it.0).collect());
+        Ok(TokenRequest { pass: Encoded(SignedPass { pass, proofs, grant }) })
+    }
+
+    /// Reads its keys again, and says whether they have changed. That may take a while.
+    pub(crate) fn has_new_keys(&self, since: &TokenRequest) -> bool {
+        let Means::Keys { source, .. } = &self.means else { return false };
+        let Ok(now) = (source.read)() else { return false };
+        let signed = &since.pass.0.proofs.0;
+        let has_new = now.iter().any(|it| signed.iter().all(|proof| proof.keys != it.keys()));
+        *source.last.lock() = Some(now);
+        has_new
+    }
+}
+
+/// The newest keys of `keyring` first, each as a signer of its own.
+pub fn each_alone(Keyring(keys): Keyring) -> Vec<Signer> {
+    let by_scheme = keys.into_iter().rev().into_group_map_by(|key| key.public().scheme);
+    let by_age = by_scheme.into_values().flat_map(|keys| (0..KEYS_A_SCHEME).zip(keys));
+    let newest = by_age.sorted_by_key(|(age, key)| (*age, key.public().scheme));
+    newest.take(MAX_PASS_SIGNERS).map(|(_, key)| key.into()).collect()
+}
+
+/// The passholders that a client speaks for. Clones share them.
+#[derive(Clone, Default)]
+pub struct Passes(Arc<Holders>);
+
+#[derive(Default)]
+struct Holders {
+    all: RwLock<Vec<Passholder>>,
+    /// Whether [`Passes::only`] has named one.
+    is_fixed: AtomicBool,
+    /// Whether a verified committee is closed.
+    is_closed: AtomicBool,
+}
+
+impl Passes {
+    /// Speaks for `holder` alone, and for the joint accounts that it holds. From now on [`Self::add`] does
+    /// nothing.
+    pub fn only(&self, holder: Passholder) {
+        *self.0.all.write() = vec![holder];
+        self.0.is_fixed.store(true, Relaxed);
+    }
+
+    /// Also speaks for `holder`, in place of any other of that account. A wallet that pays adds itself.
+    pub fn add(&self, holder: Passholder) {
+        if !self.0.is_fixed.load(Relaxed) {
+            self.insert(holder);
+        }
+    }
+
+    /// As [`Self::add`], unless it can already read that account's keys where they are kept.
+    pub(crate) fn add_copy(&self, account: AccountId, keyring: Keyring) {
+        if !self.0.all.read().iter().any(|it| it.account == Some(account) && !it.is_copy) {
+            let holder = Passholder::with_keys(Some(account), move || Ok(keyring.clone()));
+            self.add(Passholder { is_copy: true, ..holder });
+        }
+    }
+
+    pub(crate) fn insert(&self, holder: Passholder) {
+        let mut all = self.0.all.write();
+        all.retain(|it| it.account != holder.account);
+        all.push(holder);
+    }
+
+    pub(crate) fn has(&self, account: Option<AccountId>) -> bool {
+        self.0.all.read().iter().any(|it| it.account == account)
+    }
+
+    pub(crate) fn note_closed(&self) {
+        self.0.is_closed.store(true, Relaxed);
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.0.is_closed.load(Relaxed)
+    }
+
+    /// Whose tokens go with a request about these accounts, or with none about anything.
+    pub(crate) fn for_request(&self, about: &[AccountId], may_guess: bool) -> Vec<Passholder> {
+        let all = self.0.all.read();
+        if let Some(overseer) = all.iter().find(|it| it.account.is_none()) {
+            return vec![overseer.clone()];
+        }
+        let newest = all.iter().rev().take(MAX_TOKENS).cloned();
+        let holder_of = |id: &AccountId| {
+            let own = all.iter().find(|it| it.account == Some(*id)).cloned();
+            // It may be a joint account, which only its node can tell.
+            own.or_else(|| all.first()?.holding(*id).filter(|_| may_guess))
+        };
+        let holders = Vec::from_iter(about.iter().filter_map(holder_of).take(MAX_TOKENS));
+        if about.is_empty() { newest.collect() } else { holders }
+    }
+}
+
+impl fmt::Debug for Passes {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_list().entries(self.0.all.read().iter()).finish()
+    }
+}
+
+impl fmt::Debug for Passholder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Passholder").field(&self.account).finish()
+    }
+}

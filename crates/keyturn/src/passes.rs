@@ -1,0 +1,62 @@
+//! Whose pass a command shows in a closed network.
+
+use std::path::Path;
+
+use keyturn_client::{Error, Passes, Passholder};
+use keyturn_files::Purpose;
+use keyturn_node::Home;
+use keyturn_signer::store_of_home;
+
+use crate::failure::{BAD_INPUT, Result, failure};
+use crate::party::Party;
+use crate::source::Roots;
+
+#[derive(Debug, clap::Args)]
+pub struct As {
+    /// In a closed network, whose pass to use: a wallet, a reader's directory, a validator's home, or a
+    /// file from `pass new` [default: the wallet that the command acts for or asks about]
+    #[arg(long = "as", id = "as", value_name = "WHO")]
+    who: Option<Party>,
+}
+
+impl As {
+    pub fn holder(&self, roots: &Roots) -> Result<Option<Passholder>> {
+        self.who.as_ref().map(|who| named(who, roots)).transpose()
+    }
+
+    /// The one that is named, or else those that the command's parties have left in `roots`.
+    pub fn passes(&self, roots: &Roots) -> Result<Passes> {
+        if let Some(holder) = self.holder(roots)? {
+            roots.passes.only(holder);
+        }
+        Ok(roots.passes.clone())
+    }
+}
+
+fn named(who: &Party, roots: &Roots) -> Result<Passholder> {
+    match (who.passholder(roots)?, who) {
+        (Some(wallet), _) => Ok(wallet),
+        (None, Party::Path(dir)) if Purpose::Reader.is_of(dir) => Ok(Passholder::reader(dir)),
+        (None, Party::Path(dir)) if Purpose::Home.is_of(dir) => {
+            let reader = Home::new(dir).config().ok().and_then(|config| config.reader);
+            Ok(reader.map_or_else(|| of_validator(dir), |it| Passholder::reader(&dir.join(it))))
+        }
+        (None, Party::Path(file)) if file.exists() && !file.is_dir() => {
+            Ok(Passholder::from_file(file)?)
+        }
+        _ => Err(failure(
+            BAD_INPUT,
+            "--as takes a wallet, test:N, a reader's directory, a validator's home, or a file from \
+             `keyturn pass new`",
+        )),
+    }
+}
+
+/// The validator whose keys are in `home`, or in the signer that it names.
+pub fn of_validator(home: &Path) -> Passholder {
+    let home = home.to_owned();
+    Passholder::with_keys(None, move || {
+        let keyring = store_of_home(&home).and_then(|store| store.keyring());
+        keyring.map_err(|error| Error::Unsigned(format!("{error:#}")))
+    })
+}
