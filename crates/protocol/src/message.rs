@@ -304,7 +304,7 @@ impl Message {
             Self::Consensus(Vote(_) | Proposal(_) | Certificate(_) | Block(_) | Draft(_)) => false,
             Self::Consensus(Inquiry(_) | Answer(_) | Presence { .. } | Feed(_) | Want(_)) => false,
             Self::Consensus(Holding { .. } | Vouch(_) | Reminder(_) | Lacking(_)) => false,
-            Self::Consensus(Declined(_) | AskMark(_) | Mark(_) | MarkSent(_)) => false,
+            Self::Consensus(Declined(_) | AskMark(_) | Mark(_) | MarkSent(_) | Crowded) => false,
             Self::Consensus(Clock { .. } | AskClock { .. } | TimedClock { .. }) => false,
             Self::Request(_) => false,
             Self::Response(response) => response.reply.is_confidential(),
