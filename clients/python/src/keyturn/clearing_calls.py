@@ -79,7 +79,9 @@ class ClearingCalls(ABC):
         Once the hold has been accepted, a repeat returns the `settled` receipt of that acceptance.
         Once it has been declined or has expired, a repeat raises `Rejected`.
         """
-        action = Hold(receiver, amount, self._blocks(wallet.account, seconds), None)
+        action = Hold(
+            receiver, amount, self._blocks(self._queries.speak_for(wallet), seconds), None
+        )
         return self._reserve(wallet, action, reference, Details.of(memo, created))
 
     def hold_state(self, hold: bytes) -> HoldState:
@@ -95,10 +97,18 @@ class ClearingCalls(ABC):
                 raise
         held, state = self._reserved(hold)
         pledge, place = state.pledge, (held.height, held.position)
-        sender = self._queries.account(pledge.sender, at_least=held.height)
-        for page in self._queries.pages(sender.id, held.height, sender.height):
+        # In a closed network, each party finds the end in its own statement.
+        knows, is_closed = self._queries.nodes.passes.knows, self._queries.trust.is_closed
+        is_receiver = is_closed and knows(pledge.receiver) and not knows(pledge.sender)
+        party, other = (pledge.sender, pledge.receiver)[:: -1 if is_receiver else 1]
+        roles = (Role.RECEIVER, Role.CREDITOR) if is_receiver else (Role.DEBTOR,)
+        through = self._queries.account(party, at_least=held.height).height
+        for page in self._queries.pages(party, held.height, through):
             for it in page.entries:
-                is_end = it.role is Role.DEBTOR and it.reference == pledge.reference
+                is_end = it.role in roles and (it.reference, it.counterparty) == (
+                    pledge.reference,
+                    other,
+                )
                 if is_end and (it.height, it.position) > place:
                     return replace(state, end=self._queries.receipt(it.transfer))
         return state
@@ -164,6 +174,7 @@ class ClearingCalls(ABC):
         return held, HoldState(pledge, held.height + action.blocks, action.terms, None)
 
     def _end(self, receiver: Wallet, hold: bytes, kind: type[Accept | Decline]) -> HoldState:
+        self._queries.speak_for(receiver)
         state = self.hold_state(hold)
         require(state.pledge.receiver == receiver.account, "the hold is for another account")
         if state.end is not None:

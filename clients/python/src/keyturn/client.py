@@ -97,7 +97,7 @@ class Client(TermsCalls):
         file = AnchorFile(Path(directory), genesis.hash) if directory else None
         trust = Trust(genesis, checkpoint, file)
         self._connections = Connections(transport)
-        failover = Nodes(nodes, self._connections, patience_s, lambda: trust.block_s)
+        failover = Nodes(nodes, self._connections, patience_s, lambda: trust.block_s, genesis.hash)
         self._queries = Queries(failover, trust, timeout_s)
         self._gatherer = Gatherer(self._queries)
         self._earlier_lists: dict[bytes, Uses] = {}
@@ -119,6 +119,16 @@ class Client(TermsCalls):
         """An offline verifier that holds every handover since genesis, which this may fetch."""
         self._verifier.schedule = self._queries.whole_schedule()
         return self._verifier
+
+    def speak_for(self, holder: Wallet | str | Path, passphrase: str | None = None) -> None:
+        """Lets it read what a closed network shows to a wallet, to the reader whose directory this
+        is, or to the bearer of this file from `keyturn pass new`. A wallet that is given to any other
+        call counts too.
+        """
+        if isinstance(holder, Wallet):
+            self._queries.speak_for(holder)
+        else:
+            self._queries.nodes.passes.add_file(Path(holder), passphrase)
 
     def close(self) -> None:
         """Closes its connections. A receipt's `proof` can still open one."""
@@ -168,7 +178,9 @@ class Client(TermsCalls):
         A hold that has ended is given as the receipt of its end, which needs its blocks.
         """
         name, search = Intent.in_all_spellings(Cancel(), reference), self._search(sender, since)
-        outcomes = search.every_outcome(self._queries.account(account_of(sender)), name, since)
+        outcomes = search.every_outcome(
+            self._queries.account(self._queries.speak_for(sender)), name, since
+        )
         return [self._end_of(it) or it for it in outcomes]
 
     def statement(
@@ -273,6 +285,7 @@ class Client(TermsCalls):
         `keys` may be the path of a wallet or an `account.json`, and must be for a dated account
         or one of a further asset.
         """
+        self._queries.speak_for(wallet)
         action = self._opening(keys, amount)
         wallet.keep_opened(action.keys)
         return self._once(wallet, action, reference, since, Details.of(memo, created))
@@ -317,6 +330,7 @@ class Client(TermsCalls):
         """Gives a frozen account the keys of `signer`, which the proposal of the file `grants` names."""
         action = claim(read_grants(grants), wallet.account, signer.keys)
         wallet.add(signer)
+        self._queries.nodes.passes.add(wallet, action)
         return self._once(wallet, action, reference, since)
 
     def new_reference(self, sender: Wallet | bytes) -> NewReference:
@@ -325,7 +339,7 @@ class Client(TermsCalls):
         With it a wallet whose orders no node has any more can still move its money to a new
         account. A call is safe to repeat with the same object, which can be pickled.
         """
-        account = self._queries.account(account_of(sender))
+        account = self._queries.account(self._queries.speak_for(sender))
         return NewReference(secrets.token_bytes(16), self.genesis.hash, account)
 
     def draft(
@@ -358,7 +372,9 @@ class Client(TermsCalls):
         valid_hours: float | None = None,
     ) -> Draft:
         """One payment under a new reference, for an account whose orders no node has any more."""
-        return draft_move(self._queries, account_of(sender), Pay(receiver, amount), valid_hours)
+        return draft_move(
+            self._queries, self._queries.speak_for(sender), Pay(receiver, amount), valid_hours
+        )
 
     def draft_cancel(self, draft: Draft) -> Draft:
         """Withdraws that draft, once it is signed and submitted. Each result is as that of `cancel`."""
@@ -376,7 +392,9 @@ class Client(TermsCalls):
 
         With the file `grants`, a frozen account claims them, and only the new ones sign.
         """
-        return draft_rekey(self._queries, account_of(sender), keys, valid_hours, grants)
+        return draft_rekey(
+            self._queries, self._queries.speak_for(sender), keys, valid_hours, grants
+        )
 
     def check_draft(self, draft: Draft, wallet: Wallet | None = None, *, since: int = 0) -> float:
         """Proves what a holder would otherwise take on the drafter's word: that no payment
@@ -390,6 +408,7 @@ class Client(TermsCalls):
     def sign_draft(self, draft: Draft, holder: Wallet, wallet: Wallet | None = None) -> Draft:
         """As `Draft.sign`, once `check_draft` has passed. Any error signs nothing."""
         _sender(draft.sender, wallet)
+        self._queries.speak_for(holder)
         account = check_draft(self._queries, self._search(wallet or holder), draft)
         approve = partial(approve_online, draft, account, holder)
         return draft._sign(holder, self.genesis, approve)
@@ -423,7 +442,7 @@ class Client(TermsCalls):
     def _search(
         self, sender: Wallet | bytes, since: int = 0, new: NewReference | None = None
     ) -> Search:
-        self._check_since(account_of(sender), since)
+        self._check_since(self._queries.speak_for(sender), since)
         wallet = sender if isinstance(sender, Wallet) else None
         return Search(self._queries, self._earlier_lists, self._names, wallet, new)
 
@@ -446,7 +465,7 @@ class Client(TermsCalls):
             require(new.drawn_after.id == wallet.account, "the reference is for another account")
             require(new.network == self.genesis.hash, "the reference is for another network")
             # No search may end before the state that it starts from.
-            self._queries.account(wallet.account, at_least=new.drawn_after.height)
+            self._queries.account(self._queries.speak_for(wallet), at_least=new.drawn_after.height)
         search = self._search(wallet, since, new)
         # A group shares its leader's search, and that of a new reference covers no other.
         if new is None and self._gatherer.takes(intent):

@@ -14,6 +14,7 @@ import httpx
 from .deadline import Deadline
 from .encoding import decode, from_hex
 from .errors import Invalid, NodeError, require
+from .passes import TOKEN_HEADER, Passes, account_in
 
 T = TypeVar("T")
 
@@ -64,6 +65,21 @@ def committed(get: Callable[[], T]) -> T:
     raise NodeError("catching_up", "the node does not have that block yet")
 
 
+def _headers(accept: str, tokens: list[str]) -> dict[str, str]:
+    # A compressed answer could grow past the limit within one chunk.
+    usual = {"Accept-Encoding": "identity", "Accept": accept}
+    return usual | ({TOKEN_HEADER: ",".join(tokens)} if tokens else {})
+
+
+def _asks_for_token(response: httpx.Response) -> bool:
+    return bool(response.headers.get("WWW-Authenticate") == TOKEN_HEADER)
+
+
+def _is_not_permitted(result: object) -> bool:
+    error = result.get("error") if isinstance(result, dict) else None
+    return isinstance(error, dict) and error.get("code") == "not_permitted"
+
+
 def _json(status: int, data: bytearray) -> dict[str, Any]:
     try:
         answer = json.loads(data)
@@ -111,6 +127,7 @@ class Node:
     """For the whole call."""
     turn: Deadline
     """After this, progress no longer keeps the next node from being tried."""
+    passes: Passes
     old_state: Event = attribute(default_factory=Event)
     """Set once it has given a state whose time does not show that it is the present one."""
 
@@ -162,19 +179,61 @@ class Node:
         response, data = self._exchange(method, path, body)
         return _json(response.status_code, data)
 
+    def submit(self, sender: bytes, body: object) -> dict[str, Any]:
+        """Posts orders of `sender`. A closed network proves a repeat only to one who has its token."""
+
+        def post(tokens: list[str]) -> dict[str, Any]:
+            response, data = self._transmit("POST", "/v1/transfers", body, "*/*", tokens)
+            return _json(response.status_code, data)
+
+        answer = post(self.passes.at_hand(self.address.url, sender, self._token_for))
+        results = answer.get("results")
+        is_untold = isinstance(results, list) and any(map(_is_not_permitted, results))
+        if is_untold and (tokens := self.passes.renew(self.address.url, sender, self._token_for)):
+            return post(tokens)
+        return answer
+
     def _exchange(
         self, method: str, path: str, body: object, accept: str = "*/*"
     ) -> tuple[httpx.Response, bytearray]:
+        url, about = self.address.url, account_in(path)
+        tokens = self.passes.at_hand(url, about, self._token_for)
+        response, data = self._transmit(method, path, body, accept, tokens)
+        if _asks_for_token(response) and (tokens := self.passes.renew(url, about, self._token_for)):
+            return self._transmit(method, path, body, accept, tokens)
+        return response, data
+
+    def _token_for(self, signed_pass: bytes) -> tuple[str, int]:
+        response, data = self._transmit(
+            "POST", "/v1/tokens", {"pass": signed_pass.hex()}, "*/*", []
+        )
+        if "error" in (answer := _json(response.status_code, data)):
+            raise refusal(answer)
+        token = field(answer, "token", str)
+        require(token.isascii() and token.isalnum(), "the token fits no header")
+        return token, field(answer, "seconds", int)
+
+    def _transmit(
+        self, method: str, path: str, body: object, accept: str, tokens: list[str]
+    ) -> tuple[httpx.Response, bytearray]:
         data = bytearray()
-        with self._open(method, path, body, accept, self.seconds_left()) as response:
+        with self._open(
+            method, path, body, _headers(accept, tokens), self.seconds_left()
+        ) as response:
             for chunk in response.iter_bytes():
                 self._take(chunk, data)
         return response, data
 
     def frames(self, path: str, silence_s: float) -> Iterator[bytes]:
         """Those of an endless stream, each without its length."""
-        data = bytearray()
-        with self._open("GET", path, None, "application/octet-stream", silence_s) as response:
+        data, url, about = bytearray(), self.address.url, account_in(path)
+        headers = _headers(
+            "application/octet-stream", self.passes.at_hand(url, about, self._token_for)
+        )
+        with self._open("GET", path, None, headers, silence_s) as response:
+            # Its caller opens another stream.
+            if _asks_for_token(response):
+                self.passes.renew(url, about, self._token_for)
             for chunk in response.iter_bytes() if response.status_code == httpx.codes.OK else ():
                 self._take(chunk, data)
                 while len(data) >= (end := 4 + int.from_bytes(data[:4], "little")):
@@ -192,7 +251,7 @@ class Node:
 
     @contextmanager
     def _open(
-        self, method: str, path: str, body: object, accept: str, silence_s: float
+        self, method: str, path: str, body: object, headers: dict[str, str], silence_s: float
     ) -> Iterator[httpx.Response]:
         try:
             with self.http.stream(
@@ -200,8 +259,7 @@ class Node:
                 self.address.url + path,
                 json=body,
                 auth=self.address.auth,
-                # A compressed answer could grow past the limit within one chunk.
-                headers={"Accept-Encoding": "identity", "Accept": accept},
+                headers=headers,
                 timeout=silence_s,
                 extensions={"trace": self._check_before_sending},
             ) as response:

@@ -14,6 +14,7 @@ from .crowding import Crowd
 from .deadline import Deadline
 from .errors import Invalid, NodeError, Reused, Timeout, require
 from .node import Address, Node, field
+from .passes import Passes
 from .refusals import LASTING_CODES, awaited_refusal, pruned_at_last, refusal
 
 T = TypeVar("T")
@@ -90,13 +91,14 @@ class Nodes:
         connections: Connections,
         patience_s: float | None,
         block_s: Callable[[], float],
+        network: bytes = b"",
     ) -> None:
         require(bool(urls) and not isinstance(urls, str), "give a list of at least one node's URL")
         # One node that is named twice must not outvote another.
         self._addresses = list({a.url: a for a in map(Address.parse, urls)}.values())
         self._silent: set[int] = set()
         self._first = 0
-        self.crowd = Crowd()
+        self.crowd, self.passes = Crowd(), Passes(network)
         self._connections = connections
         self._given_patience_s, self._block_s = patience_s, block_s
         forks.register(self)
@@ -246,7 +248,9 @@ class Nodes:
         """The items of one node's endless stream, until that fails or an item takes too long."""
         forks.renew_if_forked()
         index, limit = self._first, Deadline(patience_s)
-        node = Node(self._connections.http, self._addresses[index], limit, limit, limit)
+        node = Node(
+            self._connections.http, self._addresses[index], limit, limit, limit, self.passes
+        )
         items = stream(node)
         try:
             while True:
@@ -268,7 +272,9 @@ class Nodes:
         forks.renew_if_forked()
         turn = Deadline(max(turn_s, patience_s) if len(self._addresses) > 1 else float("inf"))
         address = self._addresses[index]
-        node = Node(self._connections.http, address, Deadline(patience_s), deadline, turn)
+        node = Node(
+            self._connections.http, address, Deadline(patience_s), deadline, turn, self.passes
+        )
         return _Attempt(node, question, self._abandoned[index])
 
 

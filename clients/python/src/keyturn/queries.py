@@ -17,6 +17,7 @@ from .reader import Account, Reader, VerifiedReceipt
 from .schedule import Schedule
 from .transfers import Receipt
 from .trust import Trust
+from .wallet import Wallet, account_of
 
 T = TypeVar("T")
 
@@ -78,6 +79,12 @@ class Queries:
         if not stale:
             at_least = max(at_least, self.trust.acknowledged_height())
         return self.ask_newest(lambda reader: reader.account(account, stale), deadline, at_least)
+
+    def speak_for(self, sender: Wallet | bytes) -> bytes:
+        """The id of an account. If that is given by its wallet, its passes are used from now on."""
+        if isinstance(sender, Wallet):
+            self.nodes.passes.add(sender)
+        return account_of(sender)
 
     def tip(self, stale: bool = False) -> Header:
         at_least = 0 if stale else self.trust.acknowledged_height()

@@ -219,7 +219,7 @@ class Reader:
         return proof, header, can_freeze and answer.get("frozen") is True
 
     def assets(self) -> tuple[Asset, ...]:
-        answer = self.node.get("/v1/supply")
+        answer = self.node.get("/v1/assets" if self.trust.committee.version >= 7 else "/v1/supply")
         proof = encoded_field(answer, "proof", AssetsProof)
         self._check_recent(proof.state.height)
         proof.check(header := encoded_field(answer, "header", Header))

@@ -43,7 +43,7 @@ def require_known(queries: Queries, receivers: Collection[bytes]) -> None:
         def look_up_rest(reader: Reader) -> None:
             for receiver in share:
                 if receiver not in known:
-                    _warn(receiver, reader.account(receiver, stale=True).frozen)
+                    _warn(receiver, _is_frozen(reader, receiver))
                     known.add(receiver)
                     reader.node.note_progress()
 
@@ -57,6 +57,16 @@ def require_known(queries: Queries, receivers: Collection[bytes]) -> None:
             raise Invalid(f"the receiver {unknown.hex()} has no account; {remedy}") from None
 
     for_each([listed[at::THREADS] for at in range(min(THREADS, len(listed)))], check, deadline)
+
+
+def _is_frozen(reader: Reader, receiver: bytes) -> bool:
+    """A closed network only says whether another's account exists."""
+    if not reader.trust.is_closed:
+        return reader.account(receiver, stale=True).frozen
+    unknown, frozen = _screen([receiver], reader.node)
+    if unknown:
+        raise NodeError("not_found", "no such account")
+    return bool(frozen)
 
 
 def _doubtful(queries: Queries, receivers: list[bytes], deadline: Deadline) -> list[bytes]:

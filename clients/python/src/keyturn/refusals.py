@@ -33,6 +33,7 @@ LASTING_CODES = frozenset(
         "broken_bulk",
         "too_large",
         "unauthorized",
+        "not_permitted",
         "wrong_network",
         "bad_answer",
     }

@@ -182,6 +182,9 @@ def _find(queries: Queries, account: bytes) -> Account | None:
         try:
             return queries.ask_newest(read, deadline, at_least)
         except NodeError as error:
+            if error.code == "not_permitted":
+                _log.warning("the network is closed, so it hides whether keys have been replaced")
+                return None
             if error.code != "not_found":
                 raise
         if len(heard) >= min(2, queries.nodes.count):

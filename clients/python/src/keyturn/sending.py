@@ -94,7 +94,7 @@ class Sending:
         self.sent.update((order.reference, order.last_valid) for order in orders)
         self.sent_ids.update(order.id for order in orders)
         body = {"transfers": [encoded for _, encoded in unanswered]}
-        answer = reader.node.request("POST", "/v1/transfers", body)
+        answer = reader.node.submit(orders[0].sender, body)
         if "error" in answer:
             raise refusal(answer)
         results = field(answer, "results", list)

@@ -22,7 +22,7 @@ from .results import Conflict, receipt_in
 from .terms import TermsFile
 from .terms_attempts import NameTaken, fate, require_in_turn
 from .transfers import Cancel, Unpaid
-from .wallet import Wallet, account_of
+from .wallet import Wallet
 
 State = Literal[
     "waiting", "ready", "settled", "blocked", "unproved", "unbound", "conflict", "failed"
@@ -100,7 +100,9 @@ class TermsCalls(ClearingDrafts):
 
         An account that pays several legs gives the number of each as `leg`.
         """
-        return self._reserve(payer, *self._bound_hold(payer.account, terms, seconds, leg))
+        return self._reserve(
+            payer, *self._bound_hold(self._queries.speak_for(payer), terms, seconds, leg)
+        )
 
     def settle(self, settler: Wallet, terms: TermsFile, attempt: int = 1) -> list[VerifiedReceipt]:
         """Settles all legs in one order, or none. After a rejection, give the next `attempt`.
@@ -108,7 +110,7 @@ class TermsCalls(ClearingDrafts):
         Once these terms have settled, every attempt returns those receipts. It raises `NameTaken`
         if other terms have settled under their name.
         """
-        if receipts := self._settled(settler.account, terms, attempt):
+        if receipts := self._settled(self._queries.speak_for(settler), terms, attempt):
             return receipts
         intents = [Intent.of(*it) for it in terms.bulk(attempt)]
         return pay_together(self._queries, self._search(settler), settler, intents)
@@ -116,10 +118,12 @@ class TermsCalls(ClearingDrafts):
     def draft_hold_terms(
         self, payer: Sender, terms: TermsFile, *, seconds: int, leg: int | None = None
     ) -> Draft:
-        return self._draft(payer, *self._bound_hold(account_of(payer), terms, seconds, leg))
+        return self._draft(
+            payer, *self._bound_hold(self._queries.speak_for(payer), terms, seconds, leg)
+        )
 
     def draft_settle(self, settler: Sender, terms: TermsFile, attempt: int = 1) -> Draft:
-        if self._settled(sender := account_of(settler), terms, attempt):
+        if self._settled(sender := self._queries.speak_for(settler), terms, attempt):
             raise Invalid("the terms have settled already")
         members = enumerate(terms.bulk(attempt), 1)
         lines = [

@@ -75,6 +75,10 @@ class Trust:
         return (terms or self.genesis).block_ms / 1000
 
     @property
+    def is_closed(self) -> bool:
+        return self.committee.access.closed
+
+    @property
     def height(self) -> int:
         """The highest that is known to be committed."""
         return max(self._seen.height, self._stored.header.height if self._stored else 0)

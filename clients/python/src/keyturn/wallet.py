@@ -168,6 +168,11 @@ class Wallet:
         holders = (owner.holders[number] for number in self.holders_among(owner))
         return JointSigner(owner, *map(self.signer, holders))
 
+    def each_signer(self) -> list[Signer]:
+        """One for each of its keys, from the oldest."""
+        self._list_token()
+        return [Signer(key) for key in list(self._private_keys.values())]
+
     def add(self, signer: Signer) -> None:
         """Takes more keys. A wallet with a directory first saves them, under its passphrase."""
         taken = {public_key(key): key for key in signer.private_keys}

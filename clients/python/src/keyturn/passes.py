@@ -1,0 +1,154 @@
+"""Passes and tokens, by which the nodes of a closed network know a client."""
+
+import ipaddress
+import json
+import time
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import httpx
+
+from .encoding import U64, Hash, encode, from_hex
+from .errors import Invalid, KeyFileError, NodeError
+from .keys import Keys
+from .signer import Signer
+from .transfers import Claim
+from .wallet import Wallet
+
+TOKEN_HEADER = "Keyturn-Token"
+_PASS_S = 15 * 60
+_MAX_TOKENS = 8
+_MAX_SIGNERS = 24
+_ACCOUNT_ROUTES = "/v1/accounts/"
+
+Exchange = Callable[[bytes], tuple[str, int]]
+"""Gives one node's token for a signed pass, and for how many seconds that lasts."""
+
+
+@dataclass(frozen=True)
+class _Pass:
+    account: Hash | None
+    nodes: tuple[str, ...]
+    until_ms: U64
+
+
+@dataclass(frozen=True)
+class _KeyProof:
+    keys: Keys
+    signatures: bytes
+
+
+@dataclass(frozen=True)
+class _SignedPass:
+    statement: _Pass
+    proofs: tuple[_KeyProof, ...]
+    # A grant has the fields of the action that claims it.
+    grant: Claim | None
+
+
+@dataclass(frozen=True)
+class _Holder:
+    signers: Callable[[], Iterable[Signer]] | None
+    signed: bytes = b""
+    """In place of signers, a pass from a file."""
+    grant: Claim | None = None
+
+
+class Passes:
+    """Whom a client speaks for, and its tokens. Threads share it with no lock: at worst each gets a token."""
+
+    def __init__(self, network: bytes) -> None:
+        self._network = network
+        self._holders: dict[bytes | None, _Holder] = {}
+        """By account. `None` is a reader, or the bearer of a pass from a file."""
+        self._tokens: dict[tuple[str, bytes | None], tuple[str, float]] = {}
+        """By node and account, each with the time at which it is due to be renewed."""
+
+    def add(self, wallet: Wallet, grant: Claim | None = None) -> None:
+        known = self._holders.pop(wallet.account, None)
+        grant = grant or (known.grant if known else None)
+        self._holders[wallet.account] = _Holder(wallet.each_signer, grant=grant)
+
+    def add_file(self, path: Path, passphrase: str | None) -> None:
+        """Takes a reader's directory, or a file from `keyturn pass new`."""
+        if (path / "reader.json").exists():
+            signer = Signer.load(*(path / "keys").glob("*.key"), passphrase=passphrase)
+            self._holders[None] = _Holder(lambda: [signer])
+            return
+        try:
+            self._holders[None] = _Holder(None, from_hex(json.loads(path.read_bytes())["pass"]))
+        except (OSError, ValueError, LookupError, TypeError, Invalid):
+            problem = "is no reader's directory, and no file from `keyturn pass new`"
+            raise KeyFileError(f"{path} {problem}") from None
+
+    def knows(self, account: bytes) -> bool:
+        return account in self._holders
+
+    def at_hand(self, url: str, about: bytes | None, exchange: Exchange) -> list[str]:
+        """Those for a request about an account, or any. There are none until the node has asked."""
+        holders = self._chosen(about)
+        if not any((url, account) in self._tokens for account in holders):
+            return []
+        tokens = []
+        for account, holder in holders.items():
+            token, due = self._tokens.get((url, account), ("", 0.0))
+            if due <= time.monotonic():
+                # One that fails is not tried with every request.
+                self._tokens[url, account] = token, time.monotonic() + _PASS_S / 60
+                with suppress(NodeError, KeyFileError):
+                    token = self._fetch(url, account, holder, exchange)
+            tokens.append(token)
+        return [token for token in tokens if token]
+
+    def renew(self, url: str, about: bytes | None, exchange: Exchange) -> list[str]:
+        """New ones, since the node has asked for them. It is empty if nobody has a pass to give."""
+        tokens, failures = [], []
+        for account, holder in self._chosen(about).items():
+            try:
+                tokens.append(self._fetch(url, account, holder, exchange))
+            except NodeError as error:
+                failures.append(error)
+        if failures and (not tokens or failures[0].retryable):
+            raise failures[0]
+        return tokens
+
+    def _chosen(self, about: bytes | None) -> dict[bytes | None, _Holder]:
+        holders = dict(self._holders)
+        if about is None:
+            newest = sorted(holders.items(), key=lambda it: it[0] is None)
+            return dict(newest[-_MAX_TOKENS:])
+        chosen = {account: it for account, it in holders.items() if account in (None, about)}
+        # It may be a joint account, of which the last wallet is a holder.
+        return chosen or ({about: list(holders.values())[-1]} if holders else {})
+
+    def _fetch(self, url: str, account: bytes | None, holder: _Holder, exchange: Exchange) -> str:
+        if not _is_private(httpx.URL(url)):
+            problem = "no pass is sent in the clear, since anyone on the way could use it"
+            raise NodeError("not_permitted", f"the network is closed, and {problem}: use https")
+        signed = holder.signed
+        if holder.signers is not None:
+            statement = _Pass(account, (url,), round((time.time() + _PASS_S) * 1000))
+            proofs = tuple(
+                _KeyProof(it.keys, it.sign(self._network, "pass", encode(statement)))
+                for it in list(holder.signers())[-_MAX_SIGNERS:]
+            )
+            signed = encode(_SignedPass(statement, proofs, holder.grant))
+        token, seconds = exchange(signed)
+        self._tokens[url, account] = token, time.monotonic() + min(seconds, _PASS_S) / 2
+        self._holders.setdefault(account, holder)
+        return token
+
+
+def account_in(path: str) -> bytes | None:
+    """The account that a route is about."""
+    rest = path.removeprefix(_ACCOUNT_ROUTES)
+    return bytes.fromhex(rest[:64]) if rest != path else None
+
+
+def _is_private(url: httpx.URL) -> bool:
+    with suppress(ValueError):
+        if ipaddress.ip_address(url.host).is_loopback:
+            return True
+    return url.scheme == "https" or url.host == "localhost"
