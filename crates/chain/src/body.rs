@@ -8,8 +8,8 @@ use keyturn_crypto::{Domain, Hash};
 use crate::control::{Control, Ruling};
 use crate::merkle::{self, Levels};
 use crate::{
-    AccountId, Action, Amount, EnclosureTrees, Enclosures, Header, Height, Outcome, Rejection,
-    Transfer, Witnesses, read_marked, write_marked,
+    AccountId, Amount, EnclosureTrees, Enclosures, Header, Height, Outcome, Rejection, Transfer,
+    Witnesses, read_marked, write_marked,
 };
 
 /// An account as a block leaves it. These anchor statements at any height, with no old state kept.
@@ -95,22 +95,6 @@ impl Body {
 
     pub fn expiries(&self) -> &[(Transfer, Outcome)] {
         &self.transfers[self.ordered().len()..]
-    }
-
-    /// The accounts that get new keys, and so void the verdicts on what their old ones signed.
-    pub fn rekeyed(&self) -> impl Iterator<Item = AccountId> {
-        let settled = self.transfers.iter().filter(|(_, outcome)| *outcome == Outcome::Settled);
-        settled
-            .filter_map(|(Transfer { order, .. }, _)| order.action.new_keys().map(|_| order.sender))
-    }
-
-    /// The accounts whose orders the next block may judge otherwise, since they get new keys, or are suspended or locked.
-    pub fn rekeyed_or_suspended(&self) -> impl Iterator<Item = AccountId> {
-        self.transfers.iter().filter_map(|(Transfer { order, .. }, outcome)| match &order.action {
-            _ if *outcome != Outcome::Settled => None,
-            Action::Suspend { account, .. } | Action::Lock { account, .. } => Some(*account),
-            other => other.new_keys().map(|_| order.sender),
-        })
     }
 
     pub fn contents(&self) -> Contents {

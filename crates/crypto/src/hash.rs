@@ -1,5 +1,6 @@
 //! SHA-256, with each kind of value kept apart by a domain.
 
+use std::cell::Cell;
 use std::io;
 use std::mem::ManuallyDrop;
 
@@ -56,13 +57,13 @@ impl Hash {
         })
     }
 
-    /// [`Self::of`], for a value of many short fields. They are gathered in `scratch` first.
+    /// [`Self::of`], for a short value of many fields, which it gathers first.
     #[inline]
-    pub fn of_short<T: BorshSerialize>(domain: Domain, value: &T, scratch: &mut Vec<u8>) -> Self {
-        scratch.clear();
-        let written = domain.write(scratch).and_then(|()| value.serialize(scratch));
-        written.expect("a vector takes every write");
-        Self::raw(scratch)
+    pub fn of_short<T: BorshSerialize>(domain: Domain, value: &T) -> Self {
+        let mut gathered = Gathered::new();
+        let written = domain.write(&mut gathered).and_then(|()| value.serialize(&mut gathered));
+        written.expect("it takes every write");
+        Self::raw(&gathered.room[..gathered.len])
     }
 
     /// The hash of one prefix byte and `value`'s canonical encoding, as Merkle trees need it.
@@ -89,23 +90,22 @@ impl Hash {
 
     fn each_written<T>(
         values: impl IntoIterator<Item = T>,
-        write: impl Fn(T, &mut Vec<u8>) -> io::Result<()>,
+        write: impl Fn(T, &mut Gathered) -> io::Result<()>,
     ) -> Vec<Self> {
         /// So few that short messages stay in the fastest cache.
         const AT_A_TIME: usize = 64;
-        const USUAL_BYTES: usize = 160;
         let mut values = values.into_iter();
-        let mut hashes = Vec::with_capacity(values.size_hint().0.max(AT_A_TIME));
-        let mut bytes = Vec::with_capacity(AT_A_TIME * USUAL_BYTES);
+        let mut hashes = Vec::with_capacity(values.size_hint().0);
+        let mut bytes = Gathered::new();
         loop {
             let (mut ends, mut count) = ([0; AT_A_TIME + 1], 0);
             for value in values.by_ref().take(AT_A_TIME) {
-                write(value, &mut bytes).expect("a vector takes every write");
+                write(value, &mut bytes).expect("it takes every write");
                 count += 1;
-                ends[count] = bytes.len();
+                ends[count] = bytes.len;
             }
             let mut messages = [&[][..]; AT_A_TIME];
-            (0..count).for_each(|at| messages[at] = &bytes[ends[at]..ends[at + 1]]);
+            (0..count).for_each(|at| messages[at] = &bytes.room[ends[at]..ends[at + 1]]);
             let messages = &messages[..count];
             match Accelerator::installed() {
                 Some(accelerator) => (accelerator.hash_each)(messages, &mut hashes),
@@ -114,7 +114,7 @@ impl Hash {
             if count < AT_A_TIME {
                 return hashes;
             }
-            bytes.clear();
+            bytes.len = 0;
         }
     }
 
@@ -127,6 +127,66 @@ impl Hash {
         let mut hasher = Hasher(ManuallyDrop::default());
         write(&mut hasher).expect("a hasher takes every write");
         Self(hasher.0.finalize_reset().into())
+    }
+}
+
+/// Encodings on their way to a hasher. A short field takes a comparison and a move, where a vector's
+/// write is often a call. Each thread keeps one room, which so stays in its cache.
+struct Gathered {
+    room: Vec<u8>,
+    len: usize,
+}
+
+thread_local! {
+    static ROOM: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+impl Gathered {
+    /// A larger room is not kept.
+    const KEPT_BYTES: usize = 512 << 10;
+
+    #[inline]
+    fn new() -> Self {
+        Self { room: ROOM.take(), len: 0 }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn grow(&mut self, bytes: &[u8]) {
+        self.room.truncate(self.len);
+        self.room.extend_from_slice(bytes);
+        self.room.resize(self.room.capacity(), 0);
+    }
+}
+
+impl Drop for Gathered {
+    #[inline]
+    fn drop(&mut self) {
+        if self.room.len() <= Self::KEPT_BYTES {
+            ROOM.set(std::mem::take(&mut self.room));
+        }
+    }
+}
+
+impl io::Write for Gathered {
+    #[inline(always)]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline(always)]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let end = self.len + bytes.len();
+        match self.room.get_mut(self.len..end) {
+            Some(place) => place.copy_from_slice(bytes),
+            None => self.grow(bytes),
+        }
+        self.len = end;
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
@@ -161,6 +221,9 @@ mod tests {
         for (count, longest) in [(0, 1), (1, 1), (3000, 70), (40, 5000)] {
             let fields = Vec::from_iter((0..count).map(|at| vec![at as u8; at * 997 % longest]));
             assert_eq!(Hash::of_long(domain, &fields), Hash::of(domain, &fields));
+            assert_eq!(Hash::of_short(domain, &fields), Hash::of(domain, &fields));
+            let each = Vec::from_iter(fields.iter().map(|field| Hash::of(domain, field)));
+            assert_eq!(Hash::of_each(domain, &fields), each);
         }
     }
 }

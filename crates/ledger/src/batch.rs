@@ -7,7 +7,7 @@ use std::{fmt, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keyturn_chain::control::Control;
-use keyturn_chain::{Height, Order, Transfer, ValidatorId};
+use keyturn_chain::{Action, Height, Order, Transfer, ValidatorId};
 use keyturn_crypto::{Domain, Hash, ProtocolVersion, SharedBytes, Signatures};
 
 use crate::cost;
@@ -46,6 +46,8 @@ pub struct Batch {
     hash: Hash,
     cost: Duration,
     members: usize,
+    lasting: usize,
+    has_openings: bool,
     since: ProtocolVersion,
 }
 
@@ -99,7 +101,21 @@ impl Batch {
         let hash = Hash::of(Domain::new("keyturn/1/batch"), &encoding[..]);
         let cost = bundle.transfers.iter().map(cost::of_transfer).sum();
         let members = bundle.transfers.iter().map(|it| it.order.member_count()).sum();
-        Self { lane, height, since: bundle.since(), bundle, encoding, hash, cost, members }
+        let lasting = bundle.transfers.iter().map(|it| it.order.lasting_count()).sum();
+        let has_openings =
+            bundle.transfers.iter().any(|it| matches!(it.order.action, Action::Open { .. }));
+        Self {
+            lane,
+            height,
+            since: bundle.since(),
+            bundle,
+            encoding,
+            hash,
+            cost,
+            members,
+            lasting,
+            has_openings,
+        }
     }
 
     pub fn lane(&self) -> ValidatorId {
@@ -132,6 +148,15 @@ impl Batch {
     /// How many transfers it has, where a bulk counts as its members.
     pub fn members(&self) -> usize {
         self.members
+    }
+
+    /// How many of its members are [lasting](Order::is_lasting).
+    pub(crate) fn lasting(&self) -> usize {
+        self.lasting
+    }
+
+    pub(crate) fn has_openings(&self) -> bool {
+        self.has_openings
     }
 
     /// As [`Bundle::is_usable_in`].

@@ -20,8 +20,8 @@ use crate::settle::{Form, Outcomes, Trace, Writes};
 use crate::simulation::{self, ExecutionKey};
 use crate::trees::Subtrees;
 use crate::{
-    Log, Mismatch, PreVerified, State, Verdicts, Verifying, accounts, assets, holds, listing,
-    parallel, references, trees,
+    Log, Mismatch, Overview, PreVerified, State, Verdicts, Verifying, accounts, assets, holds,
+    listing, parallel, references, trees,
 };
 
 /// A block that has been executed, and has not yet changed the state.
@@ -33,6 +33,8 @@ pub struct Execution {
     pub paths: Arc<Levels>,
     /// The id of each of the body's transfers.
     pub ids: Arc<Vec<TransferId>>,
+    /// Of the body's transfers.
+    pub overview: Arc<Overview>,
     /// What it adds to the log.
     pub logged: Arc<Vec<LogEntry>>,
     pub(crate) transition: Transition,
@@ -41,7 +43,7 @@ pub struct Execution {
 /// A block that has its header. Listing its body takes more time, for which no vote need wait.
 #[derive(Debug, Clone)]
 pub struct Concluded {
-    /// While anything is `unlisted`, it has no ids and no paths, and its body has no transfers and no witnesses.
+    /// While anything is `unlisted`, it has no ids, paths or overview, and its body has no transfers and no witnesses.
     execution: Execution,
     unlisted: Option<Unlisted>,
 }
@@ -173,7 +175,9 @@ impl Concluded {
         let transfers = batches.iter().flat_map(|it| &it.batch().transfers);
         let offered = listing::offered(transfers, &outcomes.each);
         body.transfers.reserve_exact(count);
-        listing::list(version, offered.clone(), &mut body.transfers);
+        let mut overview = Overview::with_capacity(count);
+        listing::list(version, offered.clone(), &mut body.transfers, |some| overview.add(some));
+        overview.add(&outcomes.expiries);
         body.witnesses = listing::witnesses(version, offered);
         let bytes = batches.iter().map(|it| it.batch().bytes() as usize).sum();
         listing::let_go_of_batches(&mut body.witnesses, bytes);
@@ -185,7 +189,12 @@ impl Concluded {
         }
         body.transfers.extend(outcomes.expiries);
         ids.extend(outcomes.expiry_gists.iter().map(|gist| gist.id));
-        Execution { ids: Arc::new(ids), paths: Arc::new(subtrees.join()), ..execution }
+        Execution {
+            overview: Arc::new(overview),
+            ids: Arc::new(ids),
+            paths: Arc::new(subtrees.join()),
+            ..execution
+        }
     }
 }
 
@@ -293,6 +302,7 @@ impl State {
             body: Arc::new(body),
             paths: Arc::new(Levels::new(Vec::new())),
             ids: Arc::default(),
+            overview: Arc::default(),
             logged: Arc::new(logged),
             transition,
         };

@@ -51,15 +51,18 @@ impl<'a> Offered<'a> {
     }
 }
 
-/// Adds to `listed` what a body of `version` lists for `offered`.
+/// Adds to `listed` what a body of `version` lists for `offered`, and shows each part to `see`.
 pub(crate) fn list<'a>(
     version: ProtocolVersion,
     offered: impl Iterator<Item = Offered<'a>>,
     listed: &mut Vec<(Transfer, Outcome)>,
+    mut see: impl FnMut(&[(Transfer, Outcome)]),
 ) {
     let is_apart = version.has(Rule::WitnessesApart);
     for one in offered {
+        let first = listed.len();
         listed.extend(one.taken().map(|(index, outcome)| (one.listed(is_apart, index), outcome)));
+        see(&listed[first..]);
     }
 }
 

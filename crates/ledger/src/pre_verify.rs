@@ -141,7 +141,8 @@ impl PreVerified {
 
     /// What the index of the log must answer before `state` can execute the batch.
     pub fn query(&self, state: &State) -> Option<Query> {
-        let mut query = state.open_query(&self.batch.transfers, self.answer.as_ref())?;
+        let asking = if self.batch.lasting() > 0 { &self.batch.transfers[..] } else { &[] };
+        let mut query = state.open_query(asking, self.answer.as_ref())?;
         query.batch = Some(self.batch.hash());
         Some(query)
     }

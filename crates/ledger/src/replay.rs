@@ -15,7 +15,7 @@ use crate::gate::Sender;
 use crate::lookup::Used;
 use crate::settle::{Form, Outcomes, RunningHashes, Writes};
 use crate::verify::{Verdict, Verifier};
-use crate::{Answer, Execution, Query, State, listing, parallel, trees};
+use crate::{Answer, Execution, Overview, Query, State, listing, parallel, trees};
 
 /// Why a body does not give its header.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -77,6 +77,7 @@ pub struct Hashed {
     contents: Contents,
     paths: Levels,
     pub(crate) gists: Vec<Vec<Gist>>,
+    overview: Overview,
     ids: Arc<Vec<TransferId>>,
 }
 
@@ -99,12 +100,12 @@ impl Hashed {
             Witnesses::Kept(list) => Some(trees::tree(list)),
             other => other.tree(),
         };
-        let (paths, gists) = trees::listed(&body.transfers);
+        let (paths, gists, overview) = trees::listed(&body.transfers);
         let mut ids = Vec::with_capacity(body.transfers.len());
         gists.iter().for_each(|some| ids.extend(some.iter().map(|gist| gist.id)));
         let contents =
             body.contents_with(Tree::over(&paths), witnesses, trees::tree(&body.postings));
-        Self { body, contents, paths, gists, ids: Arc::new(ids) }
+        Self { body, contents, paths, gists, overview, ids: Arc::new(ids) }
     }
 }
 
@@ -181,7 +182,7 @@ impl State {
         let (version, mut listed) =
             (self.committee().version, Vec::with_capacity(hashed.ids.len()));
         let offered = listing::offered(signed.iter(), &outcomes.each);
-        listing::list(version, offered.clone(), &mut listed);
+        listing::list(version, offered.clone(), &mut listed, |_| ());
         for (position, (transfer, recorded)) in body.ordered().iter().enumerate() {
             let found = listed.get(position).filter(|(found, _)| found == transfer);
             if found.ok_or(Mismatch::Dropped(position))?.1 != *recorded {
@@ -302,7 +303,7 @@ fn compare(
     hashed: Hashed,
     results: Results<Transition>,
 ) -> Result<Execution, Mismatch> {
-    let Hashed { body, contents, paths, ids, .. } = hashed;
+    let Hashed { body, contents, paths, ids, overview, .. } = hashed;
     if results.controls != body.controls {
         return Err(Mismatch::Controls);
     }
@@ -311,6 +312,7 @@ fn compare(
         contents,
         paths: Arc::new(paths),
         ids,
+        overview: Arc::new(overview),
         logged: Arc::new(results.trace.logged),
         transition: results.effect,
     };

@@ -8,7 +8,7 @@ use keyturn_crypto::{Owner, ProtocolVersion, Retired, Rule};
 
 use crate::accounts::{AccountKeys, STRETCH_ACCOUNTS, View};
 use crate::registers::Registers;
-use crate::{Refusal, State};
+use crate::{Batch, Refusal, State};
 
 /// The most accounts that a block opens, before and under [`Rule::ManyOpenings`].
 const FEW_OPENINGS: usize = 1024;
@@ -36,13 +36,23 @@ impl Capacity {
     /// The part of a block that `order` takes, in outcomes. An opening or a lasting reference counts as
     /// its part of the limit on those, if that is more.
     pub fn places(&self, order: &Order) -> usize {
-        let lasting = self.outcomes.div_ceil(self.lasting);
-        let of_member = |index| if order.is_lasting(index) { lasting } else { 1 };
-        let members = (0..order.member_count()).map(of_member).sum();
+        let members = self.places_of_members(order.member_count(), order.lasting_count());
         match order.action {
             Action::Open { .. } => (self.outcomes / self.openings).max(members),
             _ => members,
         }
+    }
+
+    /// [`Self::places`] of all its transfers.
+    pub fn places_of_batch(&self, batch: &Batch) -> usize {
+        match batch.has_openings() {
+            true => batch.transfers.iter().map(|it| self.places(&it.order)).sum(),
+            false => self.places_of_members(batch.members(), batch.lasting()),
+        }
+    }
+
+    fn places_of_members(&self, all: usize, lasting: usize) -> usize {
+        all - lasting + lasting * self.outcomes.div_ceil(self.lasting)
     }
 }
 

@@ -6,7 +6,7 @@ use keyturn_chain::{Outcome, Transfer, Tree};
 use keyturn_crypto::Hash;
 
 use crate::clear::Gist;
-use crate::parallel;
+use crate::{Overview, parallel};
 
 /// A power of two, so that each chunk of leaves lies under one node.
 const SUBTREE_LEAVES: usize = 1024;
@@ -44,11 +44,15 @@ impl Subtrees {
     }
 }
 
-/// The whole tree over what a body lists, and the [`gists`] of that.
-pub fn listed(transfers: &[(Transfer, Outcome)]) -> (Levels, Vec<Vec<Gist>>) {
-    let each = each_chunk(transfers, |some| (Levels::new(merkle::leaves(some)), gists_of(some)));
-    let (subtrees, gists) = each.into_iter().unzip();
-    (Levels::joined(subtrees), gists)
+/// The whole tree over what a body lists, and the [`gists`] and the overview of that.
+pub fn listed(transfers: &[(Transfer, Outcome)]) -> (Levels, Vec<Vec<Gist>>, Overview) {
+    let each = each_chunk(transfers, |some| {
+        (Levels::new(merkle::leaves(some)), (gists_of(some), Overview::of(some)))
+    });
+    let (subtrees, (gists, parts)): (_, (_, Vec<_>)) = each.into_iter().unzip();
+    let mut overview = Overview::with_capacity(transfers.len());
+    parts.into_iter().for_each(|part| overview.append(part));
+    (Levels::joined(subtrees), gists, overview)
 }
 
 /// The gists of what a body lists, in lists that cores can share.

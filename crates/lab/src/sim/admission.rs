@@ -111,9 +111,7 @@ impl<T: Clone> AdmissionShell<T> {
     fn block(&self, height: Height) -> Result<Arc<Committed>, ApiError> {
         let stored = || {
             let (header, body) = (self.chain.header(height).ok()??, self.chain.body(height).ok()??);
-            let (contents, levels) = body.contents_and_paths();
-            let (body, levels) = (body.into(), levels.into());
-            Some(Arc::new(Committed { header, body, contents, levels, certificate: None }))
+            Some(Arc::new(Committed::of(header, body)))
         };
         let block = self.blocks.get(&height).cloned().or_else(stored);
         block.ok_or_else(|| ErrorCode::Pruned.because("the node lacks that block"))

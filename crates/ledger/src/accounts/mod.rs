@@ -277,7 +277,7 @@ fn write(
 
 /// An id as two words, which hash several times faster than its bytes do.
 #[inline]
-fn key(id: &AccountId) -> (u128, u128) {
+pub(crate) fn key(id: &AccountId) -> (u128, u128) {
     let (halves, _) = id.0.as_chunks();
     (u128::from_le_bytes(halves[0]), u128::from_le_bytes(halves[1]))
 }

@@ -1,6 +1,8 @@
 //! The rules of protocol version 4 that no later version has: sent records, and the long orders that
 //! name them. They are frozen, since stored blocks keep their verdicts.
 
+use std::io;
+
 use borsh::BorshSerialize;
 use keyturn_chain::SentOrder;
 use keyturn_crypto::Domain;
@@ -64,8 +66,9 @@ impl Link for &Decided<'_> {
         std::hint::black_box(self.member.gist.created);
     }
 
-    fn item(&self, (): ()) -> impl BorshSerialize {
+    fn write(&self, (): (), to: &mut impl io::Write) -> io::Result<()> {
         let Decided { member, outcome } = **self;
         SentOrder { transfer: member.gist.id, reference: member.gist.reference, outcome }
+            .serialize(to)
     }
 }

@@ -1,5 +1,7 @@
 //! Brings the accounts up to date with a block's entries.
 
+use std::io;
+
 use borsh::BorshSerialize;
 use keyturn_chain::{
     AccountId, Amount, Details, Entry, Height, LogKey, Memory, Outcome, Place, Role,
@@ -139,7 +141,7 @@ impl Link for EntryLink<'_> {
     }
 
     #[inline(always)]
-    fn item(&self, height: Height) -> impl BorshSerialize {
+    fn write(&self, height: Height, to: &mut impl io::Write) -> io::Result<()> {
         let &Self { source, balance, position, role, outcome } = self;
         match source {
             Source::Plain(&Gist { id, reference, amount, created }, &counterparty) => Entry {
@@ -154,10 +156,12 @@ impl Link for EntryLink<'_> {
                 amount,
                 outcome,
                 balance,
-            },
+            }
+            .serialize(to),
             Source::Other(member) => {
                 let listed = (member.gist.id, member.whole, member.index.into());
                 Entry::of_member(Place { height, position }, listed, outcome, role, balance)
+                    .serialize(to)
             }
         }
     }

@@ -4,6 +4,7 @@
 //! each step takes the next item of each.
 
 use std::cmp::Reverse;
+use std::io;
 
 use borsh::BorshSerialize;
 use keyturn_crypto::{Domain, Hash};
@@ -26,7 +27,8 @@ pub trait Link: Copy + Sync {
 
     /// Brings into the cache what its item is made of. In a loop that does only this, the misses overlap.
     fn warm(&self);
-    fn item(&self, common: Self::Common) -> impl BorshSerialize;
+    /// Encodes its item.
+    fn write(&self, common: Self::Common, to: &mut impl io::Write) -> io::Result<()>;
 }
 
 /// The running hash of the account at a slot, and the links that it has yet to take in.
@@ -89,24 +91,38 @@ fn jobs<'a, L>(mut slots: &'a [(u32, u32)], mut links: &'a [L]) -> Vec<Job<'a, L
 
 /// The longest of `chains` come first.
 fn run<L: Link>(common: L::Common, mut chains: &mut [Chain<'_, L>]) {
-    let mut bytes = Vec::new();
     while let Some(shortest) = chains.last().map(|chain| chain.links.len()) {
         let steps = shortest.min(ITEMS_AT_A_TIME.div_ceil(chains.len()));
         chains.iter().for_each(|chain| chain.links[..steps].iter().for_each(L::warm));
-        for step in 0..steps {
+        for _ in 0..steps {
             if chains.len() < LANES / 2 {
-                for Chain { hash, links, .. } in &mut *chains {
-                    *hash =
-                        Hash::of_short(L::DOMAIN, &(*hash, links[step].item(common)), &mut bytes);
+                for chain in &mut *chains {
+                    chain.advance(Hash::of_short(L::DOMAIN, &Step(chain, common)));
                 }
             } else {
-                let each = chains.iter().map(|it| (it.hash, it.links[step].item(common)));
-                let hashes = Hash::of_each(L::DOMAIN, each);
-                chains.iter_mut().zip(hashes).for_each(|(chain, hash)| chain.hash = hash);
+                let hashes = Hash::of_each(L::DOMAIN, chains.iter().map(|it| Step(it, common)));
+                chains.iter_mut().zip(hashes).for_each(|(chain, hash)| chain.advance(hash));
             }
         }
-        chains.iter_mut().for_each(|chain| chain.links = &chain.links[steps..]);
         let unfinished = chains.partition_point(|chain| !chain.links.is_empty());
         chains = &mut chains[..unfinished];
+    }
+}
+
+impl<L> Chain<'_, L> {
+    #[inline]
+    fn advance(&mut self, hash: Hash) {
+        (self.hash, self.links) = (hash, &self.links[1..]);
+    }
+}
+
+/// It encodes as the hash of a chain and its next item, which is made in place.
+struct Step<'a, L: Link>(&'a Chain<'a, L>, L::Common);
+
+impl<L: Link> BorshSerialize for Step<'_, L> {
+    #[inline(always)]
+    fn serialize<W: io::Write>(&self, to: &mut W) -> io::Result<()> {
+        self.0.hash.serialize(to)?;
+        self.0.links[0].write(self.1, to)
     }
 }

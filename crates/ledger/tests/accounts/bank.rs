@@ -13,7 +13,7 @@ use keyturn_chain::{
 use keyturn_crypto::{Hash, Keyring, Keys, ProtocolVersion, SecretKey, Signer, Suite};
 use keyturn_governance::Reporter;
 use keyturn_ledger::{
-    Admissibility, Batch, Bundle, Execution, MemoryIndex, PreVerified, State, allocation,
+    Admissibility, Batch, Bundle, Execution, MemoryIndex, Overview, PreVerified, State, allocation,
 };
 
 pub const WINDOW: u64 = 10;
@@ -213,7 +213,9 @@ impl Bank {
         assert_eq!(decode::<Body>(&encode(&body)).unwrap(), *body);
         let ids = Vec::from_iter(body.transfers.iter().map(|(transfer, _)| transfer.order.id()));
         assert_eq!(*execution.ids, ids);
-        assert_eq!(*self.state.replay(&header, body.clone()).unwrap().ids, ids);
+        let replayed = self.state.replay(&header, body.clone()).unwrap();
+        assert_eq!(*replayed.ids, ids);
+        assert_eq!([&*execution.overview, &replayed.overview], [&Overview::of(&body.transfers); 2]);
         self.index
             .audit(&self.state, &header, self.state.prepare_audit(body.clone()).verify())
             .unwrap();

@@ -3,10 +3,11 @@
 //! A full block drops transfers whoever sent them. So clients must be told "busy" here, where each
 //! gets an equal part, before their transfers crowd each other out there.
 
-use keyturn_chain::{Body, Order, Transfer};
+use keyturn_chain::{Order, Transfer};
+use keyturn_ledger::Overview;
 
 use super::shares::Places;
-use super::{Census, is_opening};
+use super::{Census, Committed};
 
 /// After a full block the limit grows ever faster, until after so many it doubles with each.
 const GROWTH_BLOCKS: usize = 32;
@@ -35,21 +36,26 @@ impl BlockShare {
     /// For the next block, a node may hold most of the room that others leave, and at least half of a
     /// block. It holds as much as a block answers on top, since one is decided while the next fills. A
     /// full block halves what it may hold beyond what got in, but leaves it a lane's part of half a block.
-    pub fn adapt(&mut self, block: &Body, census: Census, held: Places, answered: Places) -> bool {
+    pub fn adapt(
+        &mut self,
+        block: &Committed,
+        census: Census,
+        held: Places,
+        answered: Places,
+    ) -> bool {
         let Census { capacity, lanes, .. } = census;
-        let openings = block.ordered().iter().filter(|(it, _)| is_opening(it)).count();
-        let lasting = block.ordered().iter().filter(|(it, _)| it.order.is_lasting(0));
+        let (Overview { openings, lasting, .. }, block) = (&*block.overview, &block.body);
         // A long bulk is dropped whole, so room that is too small for one counts as used.
         let with_slack = |payments| payments + Order::MAX_MEMBERS - 1;
         // While the log is idle, a node takes a burst that needs several blocks' room in it.
-        let (lasting, log_room) = match lasting.count() {
+        let (lasting, log_room) = match *lasting {
             0 => (0, capacity.outcomes),
             count => (count, capacity.lasting),
         };
         let measures = [
             (&mut self.most.transfers, with_slack(block.ordered().len()), capacity.outcomes),
             (&mut self.most.lasting, with_slack(lasting), log_room),
-            (&mut self.most.openings, openings, capacity.openings),
+            (&mut self.most.openings, *openings, capacity.openings),
         ];
         self.answered = self.answered.zip(answered, |old, new| new.max(old - old.div_ceil(8)));
         let own = [

@@ -4,22 +4,21 @@
 //! caches: it keeps a fingerprint of each reference. Whoever gets a holder compares the reference itself.
 
 use std::collections::BTreeSet;
-use std::hash::BuildHasher;
 
+use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
-use hashbrown::{DefaultHashBuilder, HashTable};
 use keyturn_chain::{AccountId, Reference};
+use keyturn_ledger::fingerprint;
 
-/// It differs from process to process, so a client cannot aim at another's.
+/// The [`fingerprint`] of a sender and a reference.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Key(u64);
+pub struct Key(pub u64);
 
 /// An attempt, and a place in it.
 pub type Holder = (u64, u32);
 
 #[derive(Default)]
 pub struct Holders {
-    hasher: DefaultHashBuilder,
     /// It is only looked into, so its order decides nothing.
     first: HashTable<First>,
     /// A reference nearly always has one holder. But anyone can send thousands, and removing one may
@@ -32,11 +31,13 @@ struct First {
     holder: Holder,
 }
 
-impl Holders {
-    pub fn key(&self, sender: &AccountId, reference: &Reference) -> Key {
-        Key(self.hasher.hash_one((sender, reference)))
+impl Key {
+    pub fn of(sender: &AccountId, reference: &Reference) -> Self {
+        Self(fingerprint(sender, reference))
     }
+}
 
+impl Holders {
     /// Holders come in rising order.
     pub fn add(&mut self, key: Key, holder: Holder) {
         match self.first.entry(key.0, |it| it.key == key, |it| it.key.0) {

@@ -232,7 +232,7 @@ impl Admission {
             let window = &mut self.waiting.window;
             let answered = held - window.outstanding();
             window.note_block();
-            is_excused = window.block_share.adapt(&block.body, census, held, answered)
+            is_excused = window.block_share.adapt(block, census, held, answered)
                 || window.grant.is_working_off
                 || self.delivery.has_halted(now, census.block_time);
             self.waiting.logs_since = census.logs_since;

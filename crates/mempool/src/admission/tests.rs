@@ -68,13 +68,13 @@ fn pay(reference: u8, amount: u64) -> Transfer {
 fn block(height: Height, transfers: &[&Transfer]) -> Committed {
     let transfers = transfers.iter().map(|&transfer| (transfer.clone(), Outcome::Settled));
     let body = Body { transfers: transfers.collect(), ..Body::default() };
-    let (contents, levels) = body.contents_and_paths();
+    let contents = body.contents();
     let zero = Hash::default();
     let stored =
         StoredHeader { round: Round(0), time_ms: 0, contents: contents.hash(), state: zero };
     let mut header = History::new(Epochs(100), zero).cursor().expand(&stored, zero, zero);
     header.height = height;
-    Committed { header, body: body.into(), contents, levels: levels.into(), certificate: None }
+    Committed::of(header, body)
 }
 
 impl Entry {

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use super::Committed;
 use super::delivery::Moment;
-use super::holders::Holders;
+use super::holders::{Holders, Key};
 use super::reply::{Found, Prover, Reply};
 use super::shares::{Client, Places};
 use super::window::Window;
@@ -170,7 +170,7 @@ impl Waiting {
     fn attempt_at(&mut self, transfer: Transfer, places: Places) -> &mut Attempt {
         let sender = transfer.order.sender;
         let (mut same, mut compared) = (None, 0);
-        self.holders.visit(self.holders.key(&sender, &transfer.order.reference), |(id, _)| {
+        self.holders.visit(Key::of(&sender, &transfer.order.reference), |(id, _)| {
             let attempt = &self.attempts[&id];
             let is_fresh =
                 attempt.open_count == attempt.open.len() && attempt.doubt == Doubt::Unasked;
@@ -183,7 +183,7 @@ impl Waiting {
             self.last_number = id;
             let open: SmallVec<[_; 1]> = transfer.order.references().map(Some).collect();
             for (place, reference) in (0..).zip(open.iter().flatten()) {
-                self.holders.add(self.holders.key(&sender, reference), (id, place));
+                self.holders.add(Key::of(&sender, reference), (id, place));
             }
             self.unchecked.push_back(Ticket { attempt: id, check: 0 });
             let open_count = open.len();
@@ -435,8 +435,8 @@ impl Waiting {
         }
         let (listed, mut held) = (&block.body.transfers, Vec::new());
         // Nothing else is done in this loop, so that the processor waits for many look-ups at once.
-        for (position, (Transfer { order, .. }, _)) in (0..).zip(listed) {
-            self.holders.visit(self.holders.key(&order.sender, &order.reference), |holder| {
+        for (position, fingerprint) in (0..).zip(&block.overview.fingerprints) {
+            self.holders.visit(Key(*fingerprint), |holder| {
                 held.push((holder, position));
                 true
             });
@@ -463,7 +463,9 @@ impl Waiting {
             self.close(id, found.drain(..), &mut answers.results);
         }
         self.send_answers(answers);
-        let changed = block.body.rekeyed_or_suspended().collect::<HashSet<_>>();
+        let changed = HashSet::<_>::from_iter(
+            block.overview.rekeyed.iter().chain(&block.overview.restrained),
+        );
         let height = self.height;
         let senders = block.body.transfers.iter().map(|(transfer, _)| transfer.order.sender);
         let senders = LazyCell::new(|| senders.collect::<HashSet<_>>());
@@ -559,7 +561,7 @@ impl Waiting {
         let Attempt { transfer, open, open_count, waiters, .. } = &mut **entry.get_mut();
         let mut closed = outcomes.into_iter().filter(|(place, _)| {
             let Some(reference) = open[*place as usize].take() else { return false };
-            self.holders.remove(self.holders.key(&transfer.order.sender, &reference), (id, *place));
+            self.holders.remove(Key::of(&transfer.order.sender, &reference), (id, *place));
             *open_count -= 1;
             true
         });
@@ -583,7 +585,7 @@ impl Waiting {
             self.window.release(self.requests[&waiter.request].client, attempt.places);
         }
         let (Order { sender, reference, .. }, mut has_rival) = (&attempt.transfer.order, false);
-        self.holders.visit(self.holders.key(sender, reference), |_| {
+        self.holders.visit(Key::of(sender, reference), |_| {
             has_rival = true;
             false
         });

@@ -30,16 +30,13 @@ impl LoadedBlock {
     pub fn new(header: Header, body: Body) -> Self {
         let transfers = body.transfers.iter().map(|(transfer, _)| transfer);
         let ids = transfers.map(|transfer| transfer.order.id()).collect();
-        let (contents, levels) = body.contents_and_paths();
-        let (body, levels) = (body.into(), levels.into());
-        let block = Arc::new(Committed { header, body, contents, levels, certificate: None });
-        Self { block, ids }
+        Self { block: Arc::new(Committed::of(header, body)), ids }
     }
 }
 
 impl Loaded {
     pub fn push(&mut self, loaded: LoadedBlock) {
-        let bytes = bytes_in_memory(&loaded.block.body);
+        let bytes = bytes_in_memory(&loaded.block.body, loaded.block.overview.bytes);
         self.0.push(loaded, bytes);
     }
 

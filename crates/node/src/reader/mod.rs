@@ -119,7 +119,7 @@ impl Reader {
     }
 
     pub fn push(&self, block: Arc<Committed>) {
-        let bytes = bytes_in_memory(&block.body);
+        let bytes = bytes_in_memory(&block.body, block.overview.bytes);
         let recent = Arc::new(Recent { block, evidence: OnceLock::new() });
         self.shared.recent.lock().push(recent, bytes);
     }

@@ -7,8 +7,10 @@ use keyturn_chain::Body;
 /// About what a transfer takes in memory beyond its encoding, with its id and its part of the tree.
 const TRANSFER_BYTES: usize = 200;
 
-pub fn bytes_in_memory(body: &Body) -> usize {
-    let encoded = borsh::object_length(body).expect("counting takes every write");
+/// `listed_bytes` is the length of the encodings of its transfers.
+pub fn bytes_in_memory(body: &Body, listed_bytes: usize) -> usize {
+    let rest = borsh::object_length(&(&body.controls, &body.postings, &body.enclosures));
+    let encoded = body.witnesses_end() + listed_bytes + rest.expect("counting takes every write");
     encoded + body.transfers.len() * TRANSFER_BYTES
 }
 

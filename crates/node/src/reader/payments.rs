@@ -98,7 +98,8 @@ impl Seeker {
             }
             _ => {
                 let Some(body) = read()? else { return Ok(None) };
-                let cost = bytes_in_memory(&body).max(LEAST_BODY_BYTES);
+                let listed = borsh::object_length(&body.transfers)?;
+                let cost = bytes_in_memory(&body, listed).max(LEAST_BODY_BYTES);
                 (learn(body.into()), cost)
             }
         };

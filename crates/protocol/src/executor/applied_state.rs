@@ -311,6 +311,7 @@ impl AppliedState {
             body: execution.body.clone(),
             contents: execution.contents,
             levels: execution.paths.clone(),
+            overview: execution.overview.clone(),
             certificate,
         });
         let work = self.apply(chain, header, execution)?;

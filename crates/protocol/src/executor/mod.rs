@@ -395,7 +395,7 @@ impl Executor {
         let mut rekeyed = BTreeSet::new();
         let key_changes = &mut self.executions.pre_verifier.key_changes;
         for block in self.applied_state.unsettled() {
-            let accounts = Vec::from_iter(block.body.rekeyed());
+            let accounts = block.overview.rekeyed.clone();
             rekeyed.extend(&accounts);
             key_changes.note_block(block.header.height, accounts);
         }

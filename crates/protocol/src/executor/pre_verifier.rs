@@ -51,6 +51,8 @@ pub(super) struct PreVerifier {
     held: BTreeMap<Hash, Inspection>,
     /// The held batches that are to be verified further when nothing else is wanted.
     pending: BTreeSet<Hash>,
+    /// The held batches that have had a forgery, or more waste than a block may. Most turns look at no other.
+    suspects: BTreeSet<Hash>,
     /// The slices that the verifier has yet to take.
     slices: Vec<TransferSlice>,
     under_way: UnderWay,
@@ -83,6 +85,7 @@ impl PreVerifier {
             bytes: 0,
             held: BTreeMap::new(),
             pending: BTreeSet::new(),
+            suspects: BTreeSet::new(),
             slices: Vec::new(),
             under_way: UnderWay::new(cores),
             next_slice: 0,
@@ -109,7 +112,9 @@ impl PreVerifier {
     fn hold(&mut self, batch: &Arc<Batch>) -> &mut Inspection {
         self.held.entry(batch.hash()).or_insert_with(|| {
             self.bytes += u64::from(batch.bytes());
-            Inspection::new(batch.clone())
+            let held = Inspection::new(batch.clone());
+            self.suspects.extend(suspect(&held));
+            held
         })
     }
 
@@ -153,6 +158,7 @@ impl PreVerifier {
             );
             for mut held in held.into_iter().flatten() {
                 held.review(state, &self.key_changes);
+                self.suspects.extend(suspect(&held));
                 self.held.insert(held.batch().hash(), held);
             }
         }
@@ -161,7 +167,7 @@ impl PreVerifier {
     /// Verifies a slice of what was hinted. With no state, there is nothing to verify against.
     pub fn verify_pending(&mut self, state: Option<&State>) {
         let Some(state) = state else {
-            (self.bytes, self.held, self.pending) = Default::default();
+            (self.bytes, self.held, self.pending, self.suspects) = Default::default();
             return;
         };
         let wanted = std::mem::take(&mut self.pending);
@@ -171,7 +177,9 @@ impl PreVerifier {
     /// Tells of the lanes whose batches newly look like garbage. Repeats do not count, since clients
     /// resend.
     pub fn report(&mut self, out: &mut dyn FnMut(Done)) {
-        for held in self.held.values_mut().filter(|it| it.is_from_lane() && !it.is_reported) {
+        for hash in &self.suspects {
+            let held = self.held.get_mut(hash).filter(|it| it.is_from_lane() && !it.is_reported);
+            let Some(held) = held else { continue };
             let lane = held.batch().lane();
             if let Some(senders) = held.forged().get(..MANY_FORGERIES)
                 && self.key_changes.is_complete()
@@ -238,8 +246,7 @@ impl PreVerifier {
         // A full block drops its last transfers.
         let capacity = state.capacity();
         self.lanes.order(named.map(|batch| {
-            let places: usize = batch.transfers.iter().map(|it| capacity.places(&it.order)).sum();
-            let part = places as f64 / capacity.outcomes as f64;
+            let part = capacity.places_of_batch(batch) as f64 / capacity.outcomes as f64;
             (batch.lane(), in_shares(state, batch.lane(), part), batch.clone())
         }))
     }
@@ -290,6 +297,7 @@ impl PreVerifier {
         if let Some(held) = self.held.get_mut(batch) {
             held.verdicts.take_answer(answer);
             held.review(state, &self.key_changes);
+            self.suspects.extend(suspect(held));
         }
     }
 
@@ -300,8 +308,12 @@ impl PreVerifier {
 
     /// Leaves out the lanes whose batches have wasted more than a whole block may.
     fn without_wasteful_lanes(&self, mut batches: BTreeSet<Hash>) -> BTreeSet<Hash> {
+        if self.suspects.is_empty() {
+            return batches;
+        }
         let mut wasted: BTreeMap<_, Duration> = BTreeMap::new();
-        for held in self.held.values().filter(|it| it.link.is_some() && !it.forged().is_empty()) {
+        let suspects = self.suspects.iter().map(|hash| &self.held[hash]);
+        for held in suspects.filter(|it| it.link.is_some() && !it.forged().is_empty()) {
             *wasted.entry(held.account()).or_default() += held.waste();
         }
         batches.retain(|hash| {
@@ -386,7 +398,9 @@ impl PreVerifier {
         let held = named.iter().filter_map(|it| self.held.get(&it.hash)).map(Inspection::batch);
         for batch in held.filter(|batch| !batch.transfers.is_empty()) {
             let (before, mut is_cut) = (room, false);
-            for transfer in &batch.transfers {
+            let rest = room.checked_sub(capacity.places_of_batch(batch));
+            room = rest.unwrap_or(room);
+            for transfer in if rest.is_some() { &[][..] } else { &batch.transfers } {
                 match room.checked_sub(capacity.places(&transfer.order)) {
                     Some(left) => room = left,
                     None => is_cut = true,
@@ -408,6 +422,7 @@ impl PreVerifier {
         self.last_block = used.map(|held| held.batch().cost()).sum();
         self.held.retain(|_, held| held.batch().height().0.abs_diff(height.0) < 2 * life(state));
         self.pending.clear();
+        self.suspects.retain(|hash| self.held.contains_key(hash));
         for (hash, held) in &mut self.held {
             held.is_left_over = true;
             // Its lane was ahead of this node, and had the new keys.
@@ -420,6 +435,10 @@ impl PreVerifier {
         }
         self.bytes = self.held.values().map(|held| u64::from(held.batch().bytes())).sum();
     }
+}
+
+fn suspect(held: &Inspection) -> Option<Hash> {
+    (!held.forged().is_empty() || held.waste() > BLOCK_WASTE).then(|| held.batch().hash())
 }
 
 /// Takes a slice of this `cost` from those positions of `batches`. The shortest go first, so that a lane

@@ -26,6 +26,8 @@ use crate::frame_file::Place;
 /// A group of transfers is about a page of the disk, and one of postings is a whole subtree.
 const GROUP_ITEMS: usize = 16;
 const BUCKET_ROWS: usize = 16;
+/// What comes before the items of a list.
+const COUNT_BYTES: u32 = 4;
 /// A row's low bits name its group.
 const GROUP_MASK: u32 = (1 << 20) - 1;
 
@@ -79,59 +81,63 @@ pub(super) struct Guide<'a> {
 }
 
 impl Guide<'_> {
-    /// The buckets, and the rows in their order.
-    fn table(&self) -> (Vec<u32>, Vec<u32>) {
+    /// The buckets, the rows in their order, and the length of each group.
+    fn table(&self) -> io::Result<(Vec<u32>, Vec<u32>, Vec<u32>)> {
         let Body { transfers, postings, .. } = self.body;
         let most = 2 * transfers.len() + postings.len();
         let (buckets, mut slots) = ((most / BUCKET_ROWS + 1) as u32, Vec::with_capacity(most));
         let mut add = |account: &AccountId, group: usize| {
             assert!(group as u32 <= GROUP_MASK, "no block has 16 million transfers and postings");
             let (bucket, high) = slot(account, self.height, buckets);
-            slots.push((bucket as usize, high | group as u32));
+            slots.push((bucket, high | group as u32));
         };
-        for (at, (transfer, _)) in transfers.iter().enumerate() {
-            transfer.order.accounts().for_each(|it| add(&it, at / GROUP_ITEMS));
+        let mut lengths = Vec::with_capacity(most / GROUP_ITEMS);
+        for group in transfers.chunks(GROUP_ITEMS) {
+            // The members of a bulk need one row for their sender.
+            let mut last = None;
+            for (transfer, _) in group {
+                let known = last.replace(&transfer.order.sender);
+                let new = transfer.order.accounts().filter(|it| known != Some(it));
+                new.for_each(|it| add(&it, lengths.len()));
+            }
+            lengths.push(borsh::object_length(group)? as u32 - COUNT_BYTES);
         }
-        for (at, posting) in postings.iter().enumerate() {
-            add(&posting.account, transfers.len().div_ceil(GROUP_ITEMS) + at / GROUP_ITEMS);
+        for group in postings.chunks(GROUP_ITEMS) {
+            group.iter().for_each(|posting| add(&posting.account, lengths.len()));
+            lengths.push(borsh::object_length(group)? as u32 - COUNT_BYTES);
         }
         // A counting sort, which keeps each bucket's groups in order.
         let mut starts = vec![0; buckets as usize + 1];
-        slots.iter().for_each(|(bucket, _)| starts[bucket + 1] += 1);
+        slots.iter().for_each(|(bucket, _)| starts[*bucket as usize + 1] += 1);
         (1..starts.len()).for_each(|bucket| starts[bucket] += starts[bucket - 1]);
         let (mut next, mut rows) = (starts.clone(), vec![0; slots.len()]);
         for (bucket, row) in slots {
-            rows[next[bucket] as usize] = row;
-            next[bucket] += 1;
+            rows[next[bucket as usize] as usize] = row;
+            next[bucket as usize] += 1;
         }
-        (starts, rows)
+        Ok((starts, rows, lengths))
     }
 }
 
-/// Adds the places of the groups of `items`, from the last to the first. `from_end` moves to the list's start.
-fn place_groups<T: BorshSerialize>(
-    items: &[T],
-    from_end: &mut u32,
-    places: &mut Vec<(u32, u32)>,
-) -> io::Result<()> {
-    const COUNT_BYTES: u32 = 4;
-    for group in items.chunks(GROUP_ITEMS).rev() {
-        let length = borsh::object_length(group)? as u32 - COUNT_BYTES;
+/// Adds the places of the groups of a list, from the last to the first. `from_end` moves to the list's start.
+fn place_groups(lengths: &[u32], from_end: &mut u32, places: &mut Vec<(u32, u32)>) {
+    for &length in lengths.iter().rev() {
         *from_end += length;
         places.push((*from_end, length));
     }
     *from_end += COUNT_BYTES;
-    Ok(())
 }
 
 impl BorshSerialize for Guide<'_> {
     fn serialize<W: io::Write>(&self, to: &mut W) -> io::Result<()> {
-        let (Body { transfers, postings, .. }, (starts, rows)) = (self.body, self.table());
+        let (Body { transfers, postings, .. }, (starts, rows, lengths)) =
+            (self.body, self.table()?);
+        let (of_transfers, of_postings) = lengths.split_at(transfers.len().div_ceil(GROUP_ITEMS));
         let (mut from_end, mut places) = (0, Vec::new());
-        place_groups(postings, &mut from_end, &mut places)?;
-        let posting_groups = places.len() as u32;
-        place_groups(transfers, &mut from_end, &mut places)?;
-        let transfer_groups = places.len() as u32 - posting_groups;
+        place_groups(of_postings, &mut from_end, &mut places);
+        place_groups(of_transfers, &mut from_end, &mut places);
+        let (transfer_groups, posting_groups) =
+            (of_transfers.len() as u32, of_postings.len() as u32);
         let (buckets, leaves) = (starts.len() as u32 - 1, merkle::leaves(postings));
         let sizes = Sizes { buckets, rows: rows.len() as u32, transfer_groups, posting_groups };
         sizes.serialize(to)?;

@@ -34,15 +34,19 @@ fn reference_key(sender: &AccountId, reference: &Reference) -> u64 {
 }
 
 pub(super) fn keys(body: &Body, ids: &[TransferId]) -> Vec<u64> {
-    let orders = body.transfers.iter().map(|(transfer, _)| &transfer.order);
-    // A bulk's members share their sender, and each copy of its key would have to be sorted.
-    let by_sender = body.transfers.chunk_by(|(a, _), (b, _)| a.order.sender == b.order.sender);
-    let senders = by_sender.map(|same| sender_key(&same[0].0.order.sender));
-    let references = orders.map(|order| (&order.sender, &order.reference));
-    let references = Hash::of_each(REFERENCE_KEY, references).into_iter().map(|hash| hash.0);
-    let accounts = body.postings.iter().map(|posting| posting.account.0);
-    let hashes = ids.iter().map(|id| id.0).chain(references).chain(accounts);
-    hashes.map(|id| key(&id)).chain(senders).collect()
+    /// So few that they stay in the cache between their two uses.
+    const AT_A_TIME: usize = 256;
+    let mut keys = Vec::with_capacity(3 * ids.len() + body.postings.len());
+    for some in body.transfers.chunks(AT_A_TIME) {
+        // A bulk's members share their sender, and each copy of its key would have to be sorted.
+        let by_sender = some.chunk_by(|(a, _), (b, _)| a.order.sender == b.order.sender);
+        keys.extend(by_sender.map(|same| sender_key(&same[0].0.order.sender)));
+        let references = some.iter().map(|(it, _)| (&it.order.sender, &it.order.reference));
+        keys.extend(Hash::of_each(REFERENCE_KEY, references).iter().map(|hash| key(&hash.0)));
+    }
+    keys.extend(ids.iter().map(|id| key(&id.0)));
+    keys.extend(body.postings.iter().map(|posting| key(&posting.account.0)));
+    keys
 }
 
 fn still_building() -> io::Error {
