@@ -9,6 +9,7 @@ mod admit;
 mod assets;
 mod batch;
 mod block;
+mod cache;
 mod clear;
 mod clock;
 pub mod cost;

@@ -5,6 +5,8 @@
 
 use std::num::NonZeroU32;
 
+use crate::cache::prefetch;
+
 const SLOTS: usize = 7;
 const VACANT: u32 = 0;
 /// It is rebuilt when a bucket holds more or fewer keys than these on average, in tenths.
@@ -57,11 +59,10 @@ impl Table {
         size_of_val(&self.buckets[..])
     }
 
-    /// Brings into the cache where a search starts. In a loop that does only this, the processor
-    /// overlaps the misses.
+    /// Brings into the cache where a search starts.
     #[inline]
     pub fn warm(&self, fingerprint: NonZeroU32) {
-        std::hint::black_box(self.buckets[self.home(fingerprint)].passed);
+        prefetch(&self.buckets[self.home(fingerprint)].passed);
     }
 
     /// The first number under `fingerprint` that `is_it`.

@@ -7,6 +7,7 @@ use keyturn_chain::{
 };
 
 use super::{AccountKeys, Record, View};
+use crate::cache::prefetch;
 
 pub const PAGE_ACCOUNTS: usize = 32;
 
@@ -86,25 +87,20 @@ impl Page {
         }
     }
 
-    /// Brings an account into the cache. No branch waits for it, so the misses of a loop overlap.
+    /// Brings an account into the cache.
     #[inline]
     pub fn warm(&self, slot: usize) {
-        let (posting, keys) = match self {
+        match self {
             Self::Narrow(page) => {
-                std::hint::black_box(page.standings[slot].asset);
-                (&page.accounts[slot].0, &page.accounts[slot].1)
+                let (posting, keys) = &page.accounts[slot];
+                prefetch(&page.standings[slot]);
+                warm_parts(posting, keys);
             }
             Self::Wide(page) => {
-                std::hint::black_box(page[slot].standing);
-                (&page[slot].posting, &page[slot].keys)
+                prefetch(&page[slot].standing);
+                warm_parts(&page[slot].posting, &page[slot].keys);
             }
-        };
-        std::hint::black_box((
-            posting.account.0[0],
-            posting.entries_hash.0[0],
-            posting.entries,
-            std::mem::discriminant(keys),
-        ));
+        }
     }
 
     #[inline]
@@ -136,6 +132,14 @@ impl Page {
         records[slot] = record;
         *self = Self::Wide(Arc::new(records));
     }
+}
+
+#[inline]
+fn warm_parts(posting: &Posting, keys: &AccountKeys) {
+    prefetch(&posting.account);
+    prefetch(&posting.entries_hash);
+    prefetch(&posting.entries);
+    prefetch(keys);
 }
 
 #[cfg(test)]

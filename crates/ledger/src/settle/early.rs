@@ -11,6 +11,7 @@ use super::members::Member;
 use super::running::{self, Link};
 use super::settlement::{Decided, Settlement};
 use super::touched::Touched;
+use crate::cache::prefetch;
 use crate::rules::Rules;
 
 /// The newest order with an `after`.
@@ -63,7 +64,7 @@ impl Link for &Decided<'_> {
     type Common = ();
 
     fn warm(&self) {
-        std::hint::black_box(self.member.gist.created);
+        prefetch(self.member.gist);
     }
 
     fn write(&self, (): (), to: &mut impl io::Write) -> io::Result<()> {
