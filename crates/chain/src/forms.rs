@@ -256,7 +256,7 @@ impl BorshDeserialize for Witness {
 }
 
 impl BorshSerialize for Entry {
-    #[inline]
+    #[inline(always)]
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.height, self.position, &self.transfer, &self.reference).serialize(writer)?;
         write_marked(writer, [V5_MARK], Some(&self.details).filter(|it| !it.is_none()))?;

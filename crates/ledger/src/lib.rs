@@ -9,7 +9,6 @@ mod admit;
 mod assets;
 mod batch;
 mod block;
-mod cache;
 mod clear;
 mod clock;
 pub mod cost;

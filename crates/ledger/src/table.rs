@@ -5,8 +5,6 @@
 
 use std::num::NonZeroU32;
 
-use crate::cache::prefetch;
-
 const SLOTS: usize = 7;
 const VACANT: u32 = 0;
 /// It is rebuilt when a bucket holds more or fewer keys than these on average, in tenths.
@@ -59,10 +57,11 @@ impl Table {
         size_of_val(&self.buckets[..])
     }
 
-    /// Brings into the cache where a search starts.
+    /// Brings into the cache where a search starts. In a loop that does only this, the processor
+    /// overlaps the misses.
     #[inline]
     pub fn warm(&self, fingerprint: NonZeroU32) {
-        prefetch(&self.buckets[self.home(fingerprint)].passed);
+        std::hint::black_box(self.buckets[self.home(fingerprint)].passed);
     }
 
     /// The first number under `fingerprint` that `is_it`.

@@ -7,7 +7,6 @@ use keyturn_chain::{
 };
 
 use super::{AccountKeys, Record, View};
-use crate::cache::prefetch;
 
 pub const PAGE_ACCOUNTS: usize = 32;
 
@@ -87,20 +86,25 @@ impl Page {
         }
     }
 
-    /// Brings an account into the cache.
+    /// Brings an account into the cache. No branch waits for it, so the misses of a loop overlap.
     #[inline]
     pub fn warm(&self, slot: usize) {
-        match self {
+        let (posting, keys) = match self {
             Self::Narrow(page) => {
-                let (posting, keys) = &page.accounts[slot];
-                prefetch(&page.standings[slot]);
-                warm_parts(posting, keys);
+                std::hint::black_box(page.standings[slot].asset);
+                (&page.accounts[slot].0, &page.accounts[slot].1)
             }
             Self::Wide(page) => {
-                prefetch(&page[slot].standing);
-                warm_parts(&page[slot].posting, &page[slot].keys);
+                std::hint::black_box(page[slot].standing);
+                (&page[slot].posting, &page[slot].keys)
             }
-        }
+        };
+        std::hint::black_box((
+            posting.account.0[0],
+            posting.entries_hash.0[0],
+            posting.entries,
+            std::mem::discriminant(keys),
+        ));
     }
 
     #[inline]
@@ -132,14 +136,6 @@ impl Page {
         records[slot] = record;
         *self = Self::Wide(Arc::new(records));
     }
-}
-
-#[inline]
-fn warm_parts(posting: &Posting, keys: &AccountKeys) {
-    prefetch(&posting.account);
-    prefetch(&posting.entries_hash);
-    prefetch(&posting.entries);
-    prefetch(keys);
 }
 
 #[cfg(test)]

@@ -6,7 +6,6 @@ use hashbrown::HashMap;
 
 use super::page::{PAGE_ACCOUNTS, Page};
 use super::{AccountKeys, KeyStore, Record, View};
-use crate::cache::prefetch;
 use crate::snapshot::{ListReader, SnapshotError, WithKeys};
 
 /// At most one record in this many is set aside. Beyond that, shared pages are copied.
@@ -76,7 +75,7 @@ impl Pages {
     pub fn warm_id(&self, number: u32) {
         let (page, slot) = place(number);
         let id = self.pages.get(page).map(|page| &page.get(slot).posting.account.0);
-        id.into_iter().flat_map(|id| [&id[0], &id[31]]).for_each(prefetch);
+        std::hint::black_box(id.map(|id| id[0] ^ id[31]));
     }
 
     /// Brings into the cache all that replacing a record touches.

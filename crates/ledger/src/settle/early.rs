@@ -11,7 +11,6 @@ use super::members::Member;
 use super::running::{self, Link};
 use super::settlement::{Decided, Settlement};
 use super::touched::Touched;
-use crate::cache::prefetch;
 use crate::rules::Rules;
 
 /// The newest order with an `after`.
@@ -64,7 +63,7 @@ impl Link for &Decided<'_> {
     type Common = ();
 
     fn warm(&self) {
-        prefetch(self.member.gist);
+        std::hint::black_box(self.member.gist.created);
     }
 
     fn write(&self, (): (), to: &mut impl io::Write) -> io::Result<()> {

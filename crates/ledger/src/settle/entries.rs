@@ -14,7 +14,6 @@ use super::settlement::Decided;
 use super::touched::{Line, Tally, Touched};
 use super::{Form, RunningHashes, early};
 use crate::accounts::Record;
-use crate::cache::prefetch;
 use crate::clear::Gist;
 use crate::parallel::{self, ITEMS_A_JOB};
 use crate::rules::Rules;
@@ -135,11 +134,9 @@ impl Link for EntryLink<'_> {
     fn warm(&self) {
         match self.source {
             Source::Plain(gist, AccountId(other)) => {
-                prefetch(gist);
-                prefetch(&other[0]);
-                prefetch(&other[31]);
+                std::hint::black_box(gist.id.0[0] ^ other[0] ^ other[31]);
             }
-            Source::Other(member) => prefetch(member),
+            Source::Other(member) => member.warm(),
         }
     }
 

@@ -81,6 +81,17 @@ impl<'a> Member<'a> {
         self.pays
     }
 
+    /// Brings into the cache what its entries are made of. A loop that does only this lets the processor
+    /// overlap its misses.
+    #[inline]
+    pub fn warm(&self) {
+        let index = self.index.into();
+        let (reference, details) = self.whole.label(index);
+        let paid = self.pays.map(|(receiver, _)| receiver.0[0]);
+        let bytes = self.gist.id.0[0] ^ reference.0[0] ^ self.whole.sender.0[0] ^ paid.unwrap_or(0);
+        std::hint::black_box(bytes ^ u8::from(details.created.is_some()));
+    }
+
     pub fn pledge(&self) -> Option<&'a Pledge> {
         self.whole.pledge(self.index.into())
     }

@@ -13,10 +13,8 @@ use crate::parallel;
 
 /// As many messages as the accelerator hashes at once. Under half as many are quicker one by one.
 const LANES: usize = 16;
-/// Fewer items are not worth a job.
-const ITEMS_A_JOB: usize = 1024;
-/// What an item is made of is fetched while this many earlier ones of its account are hashed.
-const STEPS_AHEAD: usize = 3;
+/// So few that what they are made of stays in the cache between being fetched and being hashed.
+const ITEMS_AT_A_TIME: usize = 512;
 /// An account with this part of all items is a job of its own, or its company would be the longest job.
 const BUSY_PART: usize = 64;
 
@@ -27,7 +25,7 @@ pub trait Link: Copy + Sync {
     /// What all items of a block share.
     type Common: Copy + Sync;
 
-    /// Brings into the cache what its item is made of.
+    /// Brings into the cache what its item is made of. In a loop that does only this, the misses overlap.
     fn warm(&self);
     /// Encodes its item.
     fn write(&self, common: Self::Common, to: &mut impl io::Write) -> io::Result<()>;
@@ -70,12 +68,7 @@ pub fn extend<L: Link>(
             Chain { slot, hash: before(slot), links }
         };
         let mut chains = Vec::from_iter(slots.iter().map(chain));
-        let mut groups = chains.chunks_mut(2 * LANES).peekable();
-        groups.peek().inspect(|first| warm_starts(first));
-        while let Some(group) = groups.next() {
-            groups.peek().inspect(|next| warm_starts(next));
-            run(common, group);
-        }
+        run(common, &mut chains);
         Vec::from_iter(chains.iter().map(|chain| (chain.slot, chain.hash)))
     });
     done.concat()
@@ -85,9 +78,9 @@ type Job<'a, L> = (&'a [(u32, u32)], &'a [L]);
 
 /// Cuts `slots`, which have their counts and the busiest first, and their `links` into jobs.
 fn jobs<'a, L>(mut slots: &'a [(u32, u32)], mut links: &'a [L]) -> Vec<Job<'a, L>> {
-    let (busy, mut jobs) = (ITEMS_A_JOB.max(links.len() / BUSY_PART), Vec::new());
+    let (busy, mut jobs) = (ITEMS_AT_A_TIME.max(links.len() / BUSY_PART), Vec::new());
     while let Some(&(_, most)) = slots.first() {
-        let together = ITEMS_A_JOB.div_ceil(most as usize).next_multiple_of(LANES);
+        let together = ITEMS_AT_A_TIME.div_ceil(most as usize).next_multiple_of(LANES);
         let len = if most as usize > busy { 1 } else { together.min(slots.len()) };
         let own = slots.split_off(..len).expect("so many are left");
         let count = own.iter().map(|(_, count)| *count as usize).sum();
@@ -96,30 +89,29 @@ fn jobs<'a, L>(mut slots: &'a [(u32, u32)], mut links: &'a [L]) -> Vec<Job<'a, L
     jobs
 }
 
-fn warm_starts<L: Link>(chains: &[Chain<'_, L>]) {
-    chains.iter().for_each(|chain| chain.links.iter().take(STEPS_AHEAD).for_each(L::warm));
-}
-
 /// The longest of `chains` come first.
 fn run<L: Link>(common: L::Common, mut chains: &mut [Chain<'_, L>]) {
-    while !chains.is_empty() {
-        if chains.len() < LANES / 2 {
-            for chain in &mut *chains {
-                chain.advance(Hash::of_short(L::DOMAIN, &Step(chain, common)));
+    while let Some(shortest) = chains.last().map(|chain| chain.links.len()) {
+        let steps = shortest.min(ITEMS_AT_A_TIME.div_ceil(chains.len()));
+        chains.iter().for_each(|chain| chain.links[..steps].iter().for_each(L::warm));
+        for _ in 0..steps {
+            if chains.len() < LANES / 2 {
+                for chain in &mut *chains {
+                    chain.advance(Hash::of_short(L::DOMAIN, &Step(chain, common)));
+                }
+            } else {
+                let hashes = Hash::of_each(L::DOMAIN, chains.iter().map(|it| Step(it, common)));
+                chains.iter_mut().zip(hashes).for_each(|(chain, hash)| chain.advance(hash));
             }
-        } else {
-            let hashes = Hash::of_each(L::DOMAIN, chains.iter().map(|chain| Step(chain, common)));
-            chains.iter_mut().zip(hashes).for_each(|(chain, hash)| chain.advance(hash));
         }
         let unfinished = chains.partition_point(|chain| !chain.links.is_empty());
         chains = &mut chains[..unfinished];
     }
 }
 
-impl<L: Link> Chain<'_, L> {
+impl<L> Chain<'_, L> {
     #[inline]
     fn advance(&mut self, hash: Hash) {
-        self.links.get(STEPS_AHEAD).inspect(|link| link.warm());
         (self.hash, self.links) = (hash, &self.links[1..]);
     }
 }

@@ -15,7 +15,6 @@ use super::members::Member;
 use super::timing::Timing;
 use super::touched::Touched;
 use crate::State;
-use crate::cache::prefetch;
 use crate::holds::Pending;
 use crate::registers::Book;
 use crate::rules::{Filled, Rules};
@@ -104,8 +103,9 @@ impl<'a> Settlement<'a> {
     }
 
     pub fn take(&mut self, mut members: &'a [Member<'a>]) {
+        // A loop that does only this lets the processor overlap its cache misses.
         let receivers = members.iter().filter_map(|member| member.receiver);
-        receivers.for_each(|slot| prefetch(self.touched.tally(slot)));
+        receivers.for_each(|slot| _ = std::hint::black_box(self.touched.tally(slot).entries));
         while let Some(first) = members.first() {
             let count = if first.whole.is_atomic() { first.whole.member_count() } else { 1 };
             let taken = members.split_off(..count).expect("an atomic bulk is cleared whole");
