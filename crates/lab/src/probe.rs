@@ -68,7 +68,7 @@ impl<'a> Started<'a> {
 
 /// The most memory that a running node has had.
 pub async fn peak_rss_mb(nodes: &Localnet, index: usize) -> Result<u64> {
-    let reading = Reading::take(&Reading::client()?, &nodes.network.validators[index].api).await?;
+    let reading = Reading::of(&nodes.overseen_nodes()?[index]).await?;
     Ok((reading.get("peak_resident_bytes") / 1e6) as u64)
 }
 
@@ -83,13 +83,20 @@ impl Reading {
 
     pub async fn take(http: &reqwest::Client, api: &str) -> Result<Self> {
         let response = http.get(format!("{api}/metrics")).send().await?.error_for_status()?;
+        Ok(Self::parse(&response.text().await?))
+    }
+
+    pub async fn of(node: &keyturn_client::Node) -> Result<Self> {
+        Ok(Self::parse(&node.get_text(keyturn_api::paths::METRICS).await?))
+    }
+
+    fn parse(text: &str) -> Self {
         let series = |line: &str| {
             let (name, value) = line.strip_prefix("keyturn_")?.rsplit_once(' ')?;
             Some((name.to_owned(), value.parse().ok()?))
         };
-        let text = response.text().await?;
         let lines = text.lines().filter(|line| !line.contains("_bucket{"));
-        Ok(Self(lines.filter_map(series).collect()))
+        Self(lines.filter_map(series).collect())
     }
 
     pub fn get(&self, series: &str) -> f64 {

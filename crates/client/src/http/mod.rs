@@ -73,6 +73,12 @@ impl Node {
         self.json(self.send(Method::GET, path, |request| request.query(query)).await?).await
     }
 
+    /// Gets text, such as the metrics.
+    pub async fn get_text(&self, path: &str) -> Result<String> {
+        let body = self.body(self.send(Method::GET, path, |request| request).await?).await?;
+        String::from_utf8(body).map_err(|error| self.bad_answer(error))
+    }
+
     /// Posts and gets JSON.
     pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
         self.json(self.send(Method::POST, path, |request| request.json(body)).await?).await

@@ -38,6 +38,7 @@ impl Localnet {
         let mut command = Command::new(program);
         command.args(["localnet", "init", "--dir"]).arg(dir);
         command.args(init.keep_certificates.then_some("--keep-certificates"));
+        command.args(init.closed.then_some("--closed"));
         for (option, value) in [
             ("--validators", init.validators.map(|n| n.to_string())),
             ("--operators", init.operators.map(|n| n.to_string())),

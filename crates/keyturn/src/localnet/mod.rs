@@ -109,6 +109,13 @@ impl Localnet {
         Ok(Node::new(&self.network.validators[index].api)?)
     }
 
+    /// Every validator, for a client that sees everything in a closed network too.
+    pub fn overseen_nodes(&self) -> Result<Vec<Node>> {
+        let passes = crate::test_accounts::TestAccounts::read(&self.dir)?.passes();
+        let node = |url: &String| Ok(Node::with_passes(url, passes.clone(), None)?);
+        self.network.apis().iter().map(node).collect()
+    }
+
     /// Starts those that are not running, and returns them. It does not wait for them to catch up.
     pub fn start(&self, indexes: &[usize]) -> Result<Vec<usize>> {
         self.check(indexes)?;

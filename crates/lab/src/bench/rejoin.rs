@@ -138,8 +138,7 @@ impl Args {
         let (state_seconds, _) =
             started.until("got a state", |now| now.height > Height::GENESIS).await?;
         let (voting_seconds, voting) = started.until("voted", |now| now.voting).await?;
-        let api = &localnet.network.validators[index].api;
-        let reading = Reading::take(&Reading::client()?, api).await?;
+        let reading = Reading::of(&localnet.overseen_nodes()?[index]).await?;
         let backfill_seconds = match self.backfill {
             true => {
                 Some(started.until("filled in", |now| now.earliest.bodies <= Height(1)).await?.0)

@@ -69,6 +69,9 @@ pub struct Args {
     /// keeps about 300 bytes a transfer [default: the system's temporary directory]
     #[arg(long, value_name = "D")]
     dir: Option<PathBuf>,
+    /// Close the network. The links cannot be emulated then, since no pass is sent there in the clear
+    #[arg(long)]
+    closed: bool,
     #[command(flatten)]
     builds: Builds,
     #[command(flatten)]
@@ -139,8 +142,8 @@ impl Args {
 
         progress("Auditing from genesis");
         let mut record = Record::merge(phases.records);
-        let url = &localnet.network.validators[0].api;
-        let verdict = Verdict::reach(&localnet.genesis()?, url, Depth::Transfers, &mut record)?;
+        let node = localnet.overseen_nodes()?.swap_remove(0);
+        let verdict = Verdict::reach(&localnet.genesis()?, node, Depth::Transfers, &mut record)?;
         let is_ok = verdict.is_ok();
         let figures = Figures { seed, measured, verdict, relay: testbed.finish()? };
         Ok(Report::new(&figures, serde_json::to_string_pretty(&figures)?).ok_if(is_ok))
@@ -157,6 +160,7 @@ impl Args {
         let init = Init {
             weights: Some(weights),
             hosts: testbed.hosts(scratch)?,
+            closed: testbed.may_close(self.closed)?,
             accounts: Some(self.accounts),
             workers: Some(self.cores),
             epoch_blocks: Some(10),

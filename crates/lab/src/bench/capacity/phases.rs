@@ -88,7 +88,7 @@ impl<'a> Phases<'a> {
     }
 
     pub async fn hold(&mut self, rate: f64, seconds: u64) -> Result<Hold> {
-        let (apis, held) = (self.localnet.network.apis(), after_rise(seconds));
+        let (apis, held) = (self.localnet.overseen_nodes()?, after_rise(seconds));
         let usage = async {
             sleep(Duration::from_secs(held.start)).await;
             meter::measure(&apis, Duration::from_secs(seconds)).await

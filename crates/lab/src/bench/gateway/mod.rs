@@ -68,6 +68,9 @@ pub struct Args {
     /// The time between blocks [default: that of a new network]
     #[arg(long, value_name = "MS")]
     block_ms: Option<u32>,
+    /// Close the network. The links cannot be emulated then, since no pass is sent there in the clear
+    #[arg(long)]
+    closed: bool,
     /// Write the network's files under this directory [default: the system's temporary directory]
     #[arg(long, value_name = "D")]
     dir: Option<PathBuf>,
@@ -108,6 +111,7 @@ impl Args {
         let init = Init {
             weights: Some(weights),
             hosts: testbed.hosts(scratch.path())?,
+            closed: testbed.may_close(self.closed)?,
             accounts: Some(100_000),
             block_ms: self.block_ms,
             epoch_blocks: Some(10),

@@ -151,7 +151,7 @@ async fn operate(localnet: &Localnet, intent: Intent, length: Duration) -> Resul
         timetable.require_within(length)?;
         Timeout { timeout: length }.wait_for("the migrations", timetable.migrate(localnet)).await
     };
-    let apis = localnet.network.apis();
+    let apis = localnet.overseen_nodes()?;
     let (usage, laggards) = tokio::try_join!(meter::measure(&apis, length), migrate)?;
     Ok(Operated { usage, laggards })
 }

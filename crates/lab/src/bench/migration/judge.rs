@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use keyturn::failure::{Result, USAGE, failure};
 use keyturn::files;
 use keyturn::output::Report;
+use keyturn::test_accounts::TestAccounts;
 use keyturn_audit::Depth;
+use keyturn_client::Node;
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -26,6 +28,9 @@ pub struct Args {
     /// The nodes to read the chain from, in turn
     #[arg(long, value_name = "URL", value_delimiter = ',', required = true)]
     node: Vec<String>,
+    /// The test network's directory, whose accounts' seed gives a closed network's reader
+    #[arg(long, value_name = "D")]
+    closed: Option<PathBuf>,
     /// What one `load --json` printed, and its `--history`
     #[arg(long, num_args = 2, value_names = ["SUMMARY", "HISTORY"])]
     #[arg(required_unless_present = "packed")]
@@ -87,7 +92,11 @@ impl Args {
         }
         let genesis = files::read_genesis(&self.genesis)?;
         let is_over = || !self.follow || self.packed.iter().all(|file| file.exists());
-        let mut chain = Audited::read(&genesis, &self.node, Depth::Transfers, &is_over)?;
+        let accounts = self.closed.as_deref().map(TestAccounts::read).transpose()?;
+        let passes = accounts.map(|accounts| accounts.passes()).unwrap_or_default();
+        let node = |url: &String| Node::with_passes(url, passes.clone(), None);
+        let nodes = self.node.iter().map(node).collect::<Result<_, _>>()?;
+        let mut chain = Audited::read(&genesis, nodes, Depth::Transfers, &is_over)?;
         // An audit that fails has not waited.
         while !is_over() {
             std::thread::sleep(std::time::Duration::from_secs(1));

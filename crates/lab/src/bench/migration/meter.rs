@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use keyturn::failure::Result;
 use keyturn::load::nearest_rank;
+use keyturn_client::Node;
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -37,11 +38,11 @@ pub struct Usage {
     pub rss_mb_by_minute: Vec<f64>,
 }
 
-/// Reads the nodes at `apis` every few seconds for `length`.
-pub async fn measure(apis: &[String], length: Duration) -> Result<Usage> {
-    let (http, start) = (Reading::client()?, Instant::now());
+/// Reads `apis` every few seconds for `length`.
+pub async fn measure(apis: &[Node], length: Duration) -> Result<Usage> {
+    let start = Instant::now();
     let spread = |index: usize| PERIOD.mul_f64(index as f64 / apis.len() as f64);
-    let watch = |index: usize| watch(&http, &apis[index], start + spread(index), start + length);
+    let watch = |index: usize| watch(&apis[index], start + spread(index), start + length);
     let nodes = join_all((0..apis.len()).map(watch)).await;
 
     let (mut overall, mut by_suite) = (Reading::default(), BTreeMap::<_, Reading>::new());
@@ -73,11 +74,11 @@ pub async fn measure(apis: &[String], length: Duration) -> Result<Usage> {
 }
 
 /// One reading a period. That of a node which does not answer is empty.
-async fn watch(http: &reqwest::Client, api: &str, mut at: Instant, end: Instant) -> Vec<Reading> {
+async fn watch(node: &Node, mut at: Instant, end: Instant) -> Vec<Reading> {
     let mut readings = Vec::new();
     while at <= end {
         sleep_until(at).await;
-        let reading = timeout(PERIOD / 2, Reading::take(http, api)).await;
+        let reading = timeout(PERIOD / 2, Reading::of(node)).await;
         readings.push(reading.ok().and_then(Result::ok).unwrap_or_default());
         at += PERIOD;
     }

@@ -107,6 +107,9 @@ pub struct Args {
     /// Keep the network's files and logs in this directory [default: a temporary one]
     #[arg(long, value_name = "D")]
     dir: Option<PathBuf>,
+    /// Close the network. The links cannot be emulated then, since no pass is sent there in the clear
+    #[arg(long)]
+    closed: bool,
     #[command(flatten)]
     builds: Builds,
     #[command(flatten)]
@@ -198,6 +201,7 @@ impl Args {
             body_blocks: kept,
             accounts: Some(self.accounts),
             hosts: testbed.hosts(scratch)?,
+            closed: testbed.may_close(self.closed)?,
             ..Init::default()
         };
         let dir = self.dir.clone().unwrap_or_else(|| scratch.join("network"));
@@ -245,7 +249,7 @@ impl Args {
         timetable.require_within(length)?;
         // The waves block this task while they stop and start processes, so that an interrupt
         // cannot leave one behind. Whatever keeps time has a task of its own.
-        let (apis, own, steps) = (localnet.network.apis(), localnet.clone(), timetable.clone());
+        let (apis, own, steps) = (localnet.overseen_nodes()?, localnet.clone(), timetable.clone());
         let usage = tokio::spawn(async move { meter::measure(&apis, length).await });
         let migration = tokio::spawn(async move {
             let patience = Timeout { timeout: length + own.timeout };
@@ -289,10 +293,10 @@ impl Args {
         mut record: Record,
         waves: Vec<Wave>,
     ) -> Result<Verdict> {
-        let url = localnet.network.validators[topology.witness()].api.clone();
+        let node = localnet.overseen_nodes()?.swap_remove(topology.witness());
         let (genesis, plot, depth) = (localnet.genesis()?, self.plot.clone(), self.audit_depth);
         let judge = move || {
-            let verdict = Verdict::reach(&genesis, &url, depth, &mut record)?;
+            let verdict = Verdict::reach(&genesis, node, depth, &mut record)?;
             if let Some(path) = plot {
                 plot::draw(&path, &record.rows, &verdict.audit.eras, &waves)?;
             }

@@ -135,8 +135,7 @@ async fn one<T: BorshDeserialize>(
 }
 
 impl<'a> Nodes<'a> {
-    pub fn connect(genesis: &Genesis, urls: &[String], is_over: IsOver<'a>) -> Result<Self> {
-        let all = urls.iter().map(|url| Node::new(url)).collect::<Result<_, _>>()?;
+    pub fn connect(genesis: &Genesis, all: Vec<Node>, is_over: IsOver<'a>) -> Result<Self> {
         let nodes = Self {
             runtime: Runtime::new()?,
             pool: Arc::new(Pool { all, ready: Mutex::default() }),

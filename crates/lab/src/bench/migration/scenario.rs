@@ -102,7 +102,7 @@ impl Scenario {
         span: Range<Instant>,
     ) -> Result<Harm> {
         let (validators, absent) = (self.victims(topology, seed), self.absent(topology));
-        let apis = localnet.network.apis();
+        let apis = localnet.overseen_nodes()?;
         let apis: Vec<_> = validators.iter().map(|&index| apis[index].clone()).collect();
         sleep_until(span.start).await;
         progress(format_args!("{self:?} begins for {} validators", validators.len()));

@@ -52,6 +52,12 @@ impl Testbed {
         self.regions.as_ref().map(write).transpose()
     }
 
+    /// Passes `closed` on, unless the nodes' addresses would need TLS for that.
+    pub fn may_close(&self, closed: bool) -> Result<bool> {
+        anyhow::ensure!(!closed || self.regions.is_none(), "--closed needs the nodes on loopback");
+        Ok(closed)
+    }
+
     /// Changes a home's settings. One that stays as it is keeps the text that its build wrote.
     pub fn configure(home: &Home, change: impl FnOnce(&mut Config)) -> Result<()> {
         let (old, mut new) = (home.config()?, home.config()?);

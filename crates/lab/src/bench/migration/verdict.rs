@@ -6,6 +6,7 @@ use keyturn::failure::Result;
 use keyturn::load::{Summary, Timed, nearest_rank};
 use keyturn_audit::{Depth, Options};
 use keyturn_chain::{Era, Genesis, Height};
+use keyturn_client::Node;
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -31,14 +32,14 @@ pub struct Audited {
 }
 
 impl Audited {
-    /// Audits the chain of the nodes at `urls` from genesis, and follows it until the run `is_over`.
+    /// Audits the chain of `nodes` from genesis, and follows it until the run `is_over`.
     pub fn read(
         genesis: &Genesis,
-        urls: &[String],
+        nodes: Vec<Node>,
         depth: Depth,
         is_over: IsOver<'_>,
     ) -> Result<Self> {
-        let nodes = Nodes::connect(genesis, urls, is_over)?;
+        let nodes = Nodes::connect(genesis, nodes, is_over)?;
         let options = Options { depth, ..Options::default() };
         let audit = keyturn_audit::audit(genesis, &nodes, options, &|_| ());
         nodes.read_rest(audit.blocks)?;
@@ -60,9 +61,9 @@ impl Audited {
 }
 
 impl Verdict {
-    /// Judges a run that is over, by the node at `url`.
-    pub fn reach(genesis: &Genesis, url: &str, depth: Depth, record: &mut Record) -> Result<Self> {
-        Ok(Audited::read(genesis, &[url.to_owned()], depth, &|| true)?.judge(record))
+    /// Judges a run that is over, by `node`.
+    pub fn reach(genesis: &Genesis, node: Node, depth: Depth, record: &mut Record) -> Result<Self> {
+        Ok(Audited::read(genesis, vec![node], depth, &|| true)?.judge(record))
     }
 
     pub fn is_ok(&self) -> bool {
