@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from . import samples
-from .machine import Machine, wait_until
+from .machine import Machine, fetch, wait_until
 
 
 def start(machine: Machine) -> None:
@@ -14,6 +14,8 @@ def start(machine: Machine) -> None:
     with ThreadPoolExecutor() as pool:
         list(pool.map(machine.await_voting, range(len(plan.validators))))
         if plan.credit_transfers and machine.index == 0:
+            for ready in (f"{plan.api(each)}/readyz" for each in range(len(plan.validators))):
+                wait_until(ready, partial(fetch, ready))
             machine.call("issuer", "keyturn", "localnet", "issuer", "--dir", machine.net)
         list(pool.map(partial(start_gateway, machine), plan.gateways_of(machine.index)))
     if machine.index == 0:

@@ -28,6 +28,8 @@ pub fn order(reference: Reference, action: &Action, result: &str, paid: Option<&
         Action::Issue { amount } | Action::Redeem { amount } => (None, Some(amount)),
         _ => (None, None),
     };
+    // An end's own reference names only one attempt.
+    let reference = if let Action::End(end) = action { end.pledge.reference } else { reference };
     let (record, cause) = match paid {
         Some(Paid::Now(it) | Paid::Before(it) | Paid::Conflict(it)) => (Some(it), None),
         Some(Paid::Refused(error)) => (None, Some(error.code())),

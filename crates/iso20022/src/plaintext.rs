@@ -15,6 +15,8 @@ pub const MAX_DOCUMENT_BYTES: usize = 128 << 10;
 const PADDED_TO: usize = 128;
 /// Leaves room for the cipher's tag.
 const MAX_PADDED_BYTES: usize = Dispatch::MAX_CIPHERTEXT_BYTES - PADDED_TO;
+pub(crate) const TOO_LONG: &str =
+    "it is too long to deliver: it may have 128 KiB, and 31 KiB once compressed";
 const STORED: u8 = 0;
 const DEFLATED: u8 = 1;
 const LEVEL: u8 = 6;
@@ -29,8 +31,8 @@ pub struct Plaintext {
 }
 
 impl Plaintext {
-    pub(crate) fn of(salt: Salt, document: &Document) -> Self {
-        Self { salt, kind: document.kind.name().to_owned(), document: document.write() }
+    pub(crate) fn of(salt: Salt, kind: Kind, document: String) -> Self {
+        Self { salt, kind: kind.name().to_owned(), document }
     }
 
     /// The bytes to seal.
@@ -43,9 +45,7 @@ impl Plaintext {
                 return Ok(bytes.into());
             }
         }
-        Err(Error::new(
-            "it is too long to deliver: it may have 128 KiB, and 31 KiB once compressed",
-        ))
+        Err(Error::new(TOO_LONG))
     }
 
     pub fn unpack(mut bytes: &[u8]) -> Result<Self> {

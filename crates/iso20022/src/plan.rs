@@ -144,7 +144,9 @@ impl Scheme<'_> {
                 let document = shell.around(transaction, ["IntrBkSttlmAmt", "TtlIntrBkSttlmAmt"]);
                 let delivery = require_parts(&document.body).and_then(|()| {
                     let deadline = self.answer_by(&document)?;
-                    let plaintext = Plaintext::of(self.salt(it.reference), &document).pack()?;
+                    let plaintext =
+                        Plaintext::of(self.salt(it.reference), Kind::Transfer, document.write())
+                            .pack()?;
                     Ok(Delivery { key: key.clone(), plaintext, deadline })
                 });
                 it.delivery = Some(delivery.map_err(|cause| cause.in_transaction(at))?);

@@ -7,7 +7,7 @@ use crate::directory::Agent;
 use crate::tree::Document;
 use crate::{
     Currency, Directory, Error, Ids, Kind, Message, Plaintext, Result, Return, Telling, plan,
-    returns, telling,
+    returns,
 };
 
 /// The bank that gets messages.
@@ -55,10 +55,9 @@ impl Recipient<'_> {
                 (Role::Receiver, content, amount, is_named, it.instructed, it.original.ids)
             }
             _ => {
-                let it = Telling::of(document.clone())?;
+                let it = Telling::of(&document)?;
                 let is_named = it.reference(self.account) == entry.reference;
-                let content = document.canonical(&telling::FREE);
-                (Role::Told, content, Some(entry.amount), is_named, it.assignee, it.ids)
+                (Role::Told, it.content, Some(entry.amount), is_named, it.assignee, it.ids)
             }
         };
         let commitment = Annex::Message(plaintext.salt.commit(kind.name(), &content));
@@ -70,6 +69,8 @@ impl Recipient<'_> {
                 "it does not give its order's commitment",
             ),
             (entry.role != role, "its order is of another kind"),
+            // The end of such a hold would look like a payment with no message.
+            (!entry.details.is_none(), "its order has a memo or a time"),
             (amount != Some(entry.amount), "its amount or currency is not its order's"),
             (!is_named, "its ids do not give its order's reference"),
             (is_for_another, "it instructs an agent that is not this account's"),

@@ -1,7 +1,5 @@
 //! A pacs.004, which pays a settled payment back.
 
-use std::sync::Arc;
-
 use keyturn_chain::{AccountId, Action, Amount, Details, Message, Pledge, Purpose, Reference};
 use keyturn_crypto::MemberSecret;
 
@@ -10,7 +8,7 @@ use crate::directory::Agent;
 use crate::money::Decimal;
 use crate::original::Sum;
 use crate::summary::{Summary, mark_of};
-use crate::tree::{Document, Element, Shell};
+use crate::tree::Document;
 use crate::{Currency, Directory, Error, Kind, Original, Plaintext, Result};
 
 /// What a resend may change. No commitment covers these, and this list never changes.
@@ -34,8 +32,10 @@ pub struct Return {
     pub id: Option<String>,
     pub(crate) sum: Sum,
     pub(crate) instructed: Agent,
-    transaction: Element,
-    shell: Arc<Shell>,
+    /// The `MsgId` and the version of its message.
+    message: (String, String),
+    /// It as a message of its own. A tree would take many times as much while it waits.
+    xml: String,
 }
 
 /// A return that is ready to be ordered, under any attempt's reference.
@@ -44,7 +44,7 @@ pub struct Repayment {
     payment: Pledge,
     amount: Amount,
     summary: Summary,
-    document: Document,
+    xml: String,
     content: String,
 }
 
@@ -69,8 +69,8 @@ impl Return {
     pub(crate) fn all_of(document: Document) -> Result<Vec<Self>> {
         let (shell, transactions) = document.split("TxInf");
         shell.require_copies(transactions.len())?;
-        let (body, shared) = (&shell.document.body, Arc::new(shell.clone()));
-        body.required("GrpHdr/MsgId")?;
+        let Document { body, definition, .. } = &shell.document;
+        let message = (body.required("GrpHdr/MsgId")?.to_owned(), definition.clone());
         if matches!(body.field("GrpHdr/GrpRtr")?, Some("true" | "1")) {
             return Err(Error::new("GrpRtr is not taken, so name each payment in a TxInf"));
         } else if body.field("GrpHdr/SttlmInf/SttlmMtd")? == Some("COVE") {
@@ -87,8 +87,8 @@ impl Return {
                 id: transaction.field("RtrId")?.map(str::to_owned),
                 sum: sum.ok_or_else(|| Error::new("it needs RtrdIntrBkSttlmAmt"))?,
                 instructed,
-                transaction,
-                shell: shared.clone(),
+                message: message.clone(),
+                xml: shell.around(transaction, AMOUNTS).write_to_deliver()?,
             })
         })?;
         if body.required("GrpHdr/NbOfTxs")?.parse() != Ok(returns.len()) {
@@ -106,8 +106,7 @@ impl Return {
 
     /// The `MsgId` and the version of its message.
     pub fn message(&self) -> (&str, &str) {
-        let Document { body, definition, .. } = &self.shell.document;
-        (body.required("GrpHdr/MsgId").expect("it was read"), definition)
+        (&self.message.0, &self.message.1)
     }
 
     /// The accounts that may have made the original, by the agents that it names.
@@ -137,15 +136,15 @@ impl Return {
         } else if directory.denies(&self.instructed, &payment.sender) {
             return Err(Error::new("InstdAgt is not the bank that made the payment"));
         }
-        let mut transaction = self.transaction.clone();
+        let mut document = Document::parse(self.xml.as_bytes(), Kind::Return)?;
         if self.original.ids.uetr.is_none() {
+            let transaction = document.body.child_mut("TxInf").expect("it has one");
             transaction.put("OrgnlClrSysRef", payment.reference, &BEFORE_REFERENCE);
         }
-        let document = self.shell.around(transaction, AMOUNTS);
         let (currency, sum) = (currency.code().to_owned(), self.sum.value);
         let summary = Summary { currency, sum, agent: "RETURN".to_owned(), mark: None };
-        let content = document.canonical(&FREE);
-        Ok(Repayment { payment: payment.clone(), amount, summary, document, content })
+        let (content, xml) = (document.canonical(&FREE), document.write());
+        Ok(Repayment { payment: payment.clone(), amount, summary, xml, content })
     }
 }
 
@@ -169,7 +168,7 @@ impl Repayment {
         Attempt {
             reference,
             message: Action::Message(message.into()),
-            plaintext: Plaintext::of(salt, &self.document),
+            plaintext: Plaintext::of(salt, Kind::Return, self.xml.clone()),
             direct: (Action::Pay { receiver, amount }, Details { created: None, memo }),
         }
     }

@@ -13,7 +13,11 @@ pub(crate) const FREE: [&str; 2] = ["Assgnmt/Id", "Assgnmt/CreDtTm"];
 
 #[derive(Debug, Clone)]
 pub struct Telling {
-    document: Document,
+    kind: Kind,
+    /// The id and the version of its message.
+    message: (String, String),
+    xml: String,
+    pub(crate) content: String,
     /// With its kind and its receiver, this names it.
     id: String,
     pub ids: Ids,
@@ -23,10 +27,10 @@ pub struct Telling {
 impl Telling {
     /// `kind` is [`Kind::Recall`] or [`Kind::Resolution`].
     pub fn parse(bytes: &[u8], kind: Kind) -> Result<Self> {
-        Self::of(Document::parse(bytes, kind)?)
+        Self::of(&Document::parse(bytes, kind)?)
     }
 
-    pub(crate) fn of(document: Document) -> Result<Self> {
+    pub(crate) fn of(document: &Document) -> Result<Self> {
         let [outer, inner, own] = match document.kind {
             Kind::Recall => ["Undrlyg", "TxInf", "CxlId"],
             _ => ["CxlDtls", "TxInfAndSts", "CxlStsId"],
@@ -45,12 +49,22 @@ impl Telling {
             return Err(Error::new("it needs a BIC or a member id in Assgnmt/Assgne/Agt"));
         }
         let ids = Original::read(transaction, None)?.ids;
-        Ok(Self { document, id, ids, assignee })
+        let (message, content) =
+            ((assignment.to_owned(), document.definition.clone()), document.canonical(&FREE));
+        Ok(Self {
+            kind: document.kind,
+            message,
+            xml: document.write_to_deliver()?,
+            content,
+            id,
+            ids,
+            assignee,
+        })
     }
 
     /// The id and the version of its message.
     pub fn message(&self) -> (&str, &str) {
-        (self.document.body.required(FREE[0]).expect("it was read"), &self.document.definition)
+        (&self.message.0, &self.message.1)
     }
 
     /// The account that its assignee has now.
@@ -64,7 +78,7 @@ impl Telling {
     }
 
     pub fn reference(&self, receiver: AccountId) -> Reference {
-        Reference::of_telling(self.document.kind.name(), receiver, &self.id)
+        Reference::of_telling(self.kind.name(), receiver, &self.id)
     }
 
     pub fn order(
@@ -74,8 +88,8 @@ impl Telling {
         secret: &MemberSecret,
     ) -> (Action, Plaintext) {
         let salt = secret.salt(&sender.0, &self.reference(receiver).0);
-        let commitment = salt.commit(self.document.kind.name(), &self.document.canonical(&FREE));
+        let commitment = salt.commit(self.kind.name(), &self.content);
         let message = Message { receiver, commitment, purpose: Purpose::Tell };
-        (Action::Message(message.into()), Plaintext::of(salt, &self.document))
+        (Action::Message(message.into()), Plaintext::of(salt, self.kind, self.xml.clone()))
     }
 }

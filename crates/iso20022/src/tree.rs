@@ -8,6 +8,7 @@ use quick_xml::name::{NamespaceResolver, ResolveResult};
 use quick_xml::{NsReader, XmlVersion};
 
 use crate::content::{Content, Writer};
+use crate::plaintext::{MAX_DOCUMENT_BYTES, TOO_LONG};
 use crate::scan::{MAX_FIELD_CHARS, NAMESPACE, at_line, decoded, definition, resolved};
 use crate::{Error, Kind, MAX_BYTES, MAX_DEPTH, Result};
 
@@ -59,6 +60,12 @@ impl Document {
         xml.extend([r#"<?xml version="1.0" encoding="UTF-8"?><Document xmlns=""#, &space, "\">"]);
         self.body.write(&space, &space, &mut xml);
         xml + "</Document>"
+    }
+
+    pub fn write_to_deliver(&self) -> Result<String> {
+        Some(self.write())
+            .filter(|it| it.len() <= MAX_DOCUMENT_BYTES)
+            .ok_or_else(|| Error::new(TOO_LONG))
     }
 
     /// What it says, in one form however it is written, less the elements at the paths `free`.

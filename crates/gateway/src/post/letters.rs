@@ -30,6 +30,7 @@ impl Post {
             let messages =
                 entries.iter().filter(|it| it.role != Role::Debtor && commitment(it).is_some());
             let positions = Vec::from_iter(messages.map(|it| it.position));
+            let _turn = self.reads.acquire().await;
             let all = Box::pin(self.light.envelopes(self.account, height, &positions)).await?;
             let (mut places, mut bytes) = (HashMap::new(), 0);
             for (place, Envelope { capsule, letters }) in all.iter().enumerate() {

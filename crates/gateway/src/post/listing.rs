@@ -15,7 +15,7 @@ use crate::wire::InboxMessage;
 
 /// An answer takes no further message once it has this many, or this many bytes of XML.
 const ENOUGH_MESSAGES: usize = 1000;
-const ENOUGH_BYTES: usize = 8 << 20;
+const ENOUGH_BYTES: usize = 4 << 20;
 const BLOCKS_AT_ONCE: usize = 8;
 /// What stands for a payment with no message.
 const STATEMENT: &str = "camt.053";

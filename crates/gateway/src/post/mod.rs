@@ -16,7 +16,7 @@ use keyturn_client::{Cursor, Incoming, Light};
 use keyturn_crypto::Hash;
 use keyturn_iso20022::{Currency, Proved};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore};
 use tokio::task::JoinSet;
 
 use self::ends::LoggedEnds;
@@ -35,6 +35,9 @@ const ROLES: &[Role] = &[Role::Receiver, Role::Creditor, Role::Told, Role::Debto
 const KEPT_ENTRIES: usize = 1 << 16;
 const KEPT_BYTES: usize = 32 << 20;
 
+/// One message can name thousands of blocks.
+const READS_AT_ONCE: usize = 32;
+
 /// The version that a report names if it cannot know that of its transaction.
 pub const USUAL_TRANSFER: &str = "pacs.008.001.08";
 
@@ -51,6 +54,7 @@ pub struct Post {
     blocks: Mutex<Recent<Height, Once<Arc<[Entry]>>>>,
     letters: Mutex<Recent<Height, Once<Letters>>>,
     gists: Mutex<Recent<MessageId, Arc<Gist>>>,
+    reads: Semaphore,
     _tasks: JoinSet<()>,
 }
 
@@ -100,6 +104,7 @@ impl Post {
             blocks: Recent::new(KEPT_ENTRIES).into(),
             letters: Recent::new(KEPT_BYTES).into(),
             gists: Recent::new(KEPT_ENTRIES).into(),
+            reads: Semaphore::new(READS_AT_ONCE),
             _tasks: tasks,
         }
     }

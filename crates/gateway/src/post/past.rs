@@ -32,6 +32,7 @@ impl Post {
         cursor: Cursor,
         tip: Height,
     ) -> Result<Option<(Vec<Arc<Block>>, Cursor)>, Error> {
+        let _turn = self.reads.acquire().await;
         let page = Box::pin(self.light.entries_after(cursor, tip, ROLES)).await?;
         let page = page.map(|page| (page.cursor, Block::all_of(page)));
         page.iter().flat_map(|it| &it.1).for_each(|it| note_holds(&self.holds, &it.entries));

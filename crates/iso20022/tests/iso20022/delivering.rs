@@ -1,10 +1,10 @@
 //! What one bank seals, and what the other makes of it.
 
 use keyturn_chain::{
-    Action, Amount, Annex, Details, Entry, Height, Listing, Mailbox, Outcome, Pledge, Reference,
-    Register, Role, Row, TransferId, Verdict, encode,
+    Action, Amount, Annex, Capsule, Details, Entry, Height, Listing, Mailbox, Opener, Outcome,
+    Pledge, Reference, Register, Role, Row, TransferId, Verdict, encode,
 };
-use keyturn_crypto::Salt;
+use keyturn_crypto::{Hash, Salt};
 use keyturn_iso20022::{
     Answer, Kind, MAX_DOCUMENT_BYTES, Plaintext, Received, Recipient, Result, Return, Telling,
 };
@@ -126,6 +126,18 @@ fn a_plaintext_unpacks_only_within_its_bound() {
         Plaintext::unpack(&wrong).unwrap_err();
     }
     assert_eq!(Plaintext::unpack(&sealed(0, b"a")), Ok(plaintext(1)));
+}
+
+/// The file was made from the specification, with other libraries. What was once sealed must always open.
+#[test]
+fn a_letter_that_another_program_has_sealed_opens() {
+    let (encapsulation, letter) = include_bytes!("sealed.bin").split_at(1120);
+    let key = Bank::usual().secret.opening_keys().next().unwrap();
+    let capsule = Capsule { key: key.fingerprint(), encapsulation: encapsulation.into() };
+    let opener = Opener::new((&key, &capsule), Hash([2; 32]), account(3), account(4)).unwrap();
+    let opened = opener.open(Reference([5; 16]), Hash([6; 32]), letter).unwrap();
+    let (kind, document) = ("pacs.008".into(), "<Document/>".into());
+    assert_eq!(Plaintext::unpack(&opened), Ok(Plaintext { salt: Salt([7; 32]), kind, document }));
 }
 
 #[test]

@@ -144,6 +144,19 @@ fn the_script_for_separate_machines_tells_where_the_time_of_gateways_goes() {
 }
 
 #[test]
+fn the_script_for_separate_machines_judges_credit_transfers_between_two_clients_banks() {
+    let (_apart, report) = Apart::run("--credit-transfers");
+    let count = |figure: &str| report[figure].as_u64().expect(figure);
+    // A slow machine may let some expire. The judge has held each status to the chain.
+    assert_eq!(
+        (count("settled") + count("rejected"), count("wrong_balances")),
+        (160, 0),
+        "{report}"
+    );
+    assert!(count("settled") > 0, "{report}");
+}
+
+#[test]
 fn a_queued_run_follows_one_that_failed_and_its_report_tells_where_the_time_went() {
     // One host has two validators, and another only judges.
     let validators = "127.0.0.1 127.0.0.2 127.0.0.3 127.0.0.3";

@@ -14,6 +14,8 @@ use crate::refusal::{Answer, Refusal};
 use crate::routes::pay::conflict;
 use crate::{App, in_time};
 
+/// One of them can take a look-up for each bank.
+const AT_ONCE: usize = 256;
 const UNKNOWN: Status = Status::Pending("no node shows an outcome of it, and it may still get one");
 const OPEN: Status = Status::Pending("it is held, and no node shows that it has ended");
 const UNNAMED: &str = "it needs OrgnlUETR, OrgnlTxId, or the inbox's id in OrgnlMsgId";
@@ -23,8 +25,16 @@ impl App {
         let (account, directory) = (self.teller().account(), &reader.known.roll.directory);
         let own = asked.iter().flat_map(|it| it.references(directory, &account));
         let logged = self.logged(own.collect()).await?;
-        let statuses = asked.iter().map(|it| self.status_of(it, &logged, reader));
-        let statuses = in_time(try_join_all(statuses)).await?;
+        let mut statuses = Vec::new();
+        let read = async {
+            for some in asked.chunks(AT_ONCE) {
+                statuses.extend(
+                    try_join_all(some.iter().map(|it| self.status_of(it, &logged, reader))).await?,
+                );
+            }
+            Ok(())
+        };
+        in_time(read).await?;
         Ok(super::report(asked.iter().zip(&statuses).map(|(it, status)| Reported {
             message: (
                 it.message.as_deref().unwrap_or("NOTPROVIDED"),

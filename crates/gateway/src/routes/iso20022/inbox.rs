@@ -140,6 +140,7 @@ impl App {
         reader: &mut Reader,
     ) -> Answer<Listed> {
         let (read, from) = (Instant::now(), (start.next, position));
+        let _turn = self.lists.acquire().await;
         let is_before_version_7 = reader.known.roll.summary.is_none() && !blocks.is_empty();
         if !is_before_version_7 {
             let listed = self.post.list(blocks.clone(), from, skipped, reader).await;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use keyturn_api::Envelopes;
-use keyturn_chain::{Action, Amount, Message, Purpose, Reference};
+use keyturn_chain::{Action, Amount, Details, Memo, Message, Purpose, Reference};
 use keyturn_client::{Client, Letter, Name, Paid, Payment, Teller, Wallet};
 use keyturn_crypto::Salt;
 use keyturn_iso20022::Plaintext;
@@ -17,7 +17,7 @@ use crate::relay::{Fault, Relay};
 use crate::support::{ask, height};
 
 /// The problem that each kind of forgery has.
-pub const FORGERIES: [&str; 8] = [
+pub const FORGERIES: [&str; 9] = [
     "amount or currency",
     "amount or currency",
     "reference",
@@ -26,6 +26,7 @@ pub const FORGERIES: [&str; 8] = [
     "another kind",
     "malformed",
     "does not unpack",
+    "a memo",
 ];
 
 /// Has the wallet `from` send `to` one of [`FORGERIES`], whose UETR ends in `number`.
@@ -57,7 +58,10 @@ pub fn forge(
     let action = Action::Message(Message { receiver: to.id, commitment, purpose }.into());
     let reference: Reference = format!("3f2b8c1e7a454d099b6e{number:012}").parse().unwrap();
     let (letter, deadline) = (Some(Letter { key, plaintext }), Some(now_ms() + 20_000));
-    let payment = Payment { letter, deadline, ..Payment::new(Name::lasting(reference), action) };
+    let memo = Memo::new(if kind == 8 { b"a" } else { b"" }).unwrap();
+    let details = Details { created: None, memo };
+    let payment =
+        Payment { letter, deadline, details, ..Payment::new(Name::lasting(reference), action) };
     let paid = ask(async {
         let teller = Teller::open(&Client::start(sandbox.light(net)), from).await?;
         Ok(teller.pay(&[payment], Default::default()).await?.remove(0))
