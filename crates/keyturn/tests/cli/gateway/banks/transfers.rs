@@ -2,13 +2,18 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use keyturn_api::ErrorCode;
+use keyturn_chain::format_time;
+use keyturn_payments::period::now_ms;
 
 use super::*;
 use crate::gateway::refused;
 use crate::operators::api;
 use crate::relay::{Fault, Relay};
+use crate::support::until;
 
 fn holds(path: &Path, word: &[u8]) -> bool {
     match fs::read_dir(path) {
@@ -154,7 +159,7 @@ fn a_copy_with_an_old_file_waits_for_the_new_one_and_a_lost_key_is_a_problem() {
     refused(503, "missing_key", copy.post(&answer(&second["id"], ACCEPT)));
     fs::copy(sandbox.path("net/bank1/member.secret"), sandbox.path("net/bank7/member.secret"))
         .unwrap();
-    crate::support::until("it reads the file", || copy.gateway.get("/v1/iso20022/inbox").0 == 200);
+    until("it reads the file", || copy.gateway.get("/v1/iso20022/inbox").0 == 200);
     let listed = copy.page("");
     assert_eq!([&listed[1], &listed[3]], [&first, &second]);
 
@@ -189,6 +194,28 @@ fn a_deadline_that_passes_in_a_halt_gives_no_status_until_the_chain_has() {
         );
     });
     assert_eq!(town.paid(), 0);
+}
+
+#[test]
+fn the_chain_rejects_a_direct_payment_that_reaches_it_after_its_own_deadline() {
+    let town = Town::new();
+    town.sandbox.ok("member add test:5 --agent MUTEDEFF --from test:0");
+    let is_busy = Arc::new(AtomicBool::new(true));
+    let busy = Fault::While(is_busy.clone(), Fault::Refuse(ErrorCode::Busy).into());
+    let relay = Relay::new(api(&town.net, 0), "/v1/transfers", busy);
+    let (alder, deadline) = (town.gateway(0, &format!("--node {}", relay.url)), now_ms() + 10_000);
+    let expiry = format!("<XpryDtTm>{}</XpryDtTm><NbOfTxs>", format_time(deadline));
+    let xml = transfer(1).replace("BANKDE01", "MUTEDEFF").replace("<NbOfTxs>", &expiry);
+    std::thread::scope(|scope| {
+        let payer = scope.spawn(|| alder.send(&xml));
+        until("the deadline passes", || now_ms() > deadline);
+        is_busy.store(false, Relaxed);
+        assert_eq!(payer.join().unwrap(), "RJCT TM01");
+    });
+    assert_eq!(
+        alder.gateway.read("/v1/payments/3f2b8c1e7a454d099b6e000000000001")["reason"],
+        "late"
+    );
 }
 
 #[test]
