@@ -68,7 +68,7 @@ impl Replica {
             Stage::AtTheTip => Need::Usual,
         };
         cx.sources.set_need(need, &mut cx.fx);
-        cx.relies_on_sync = stage != Stage::AtTheTip && (claimed >= open || !cx.core.is_voting());
+        cx.relies_on_sync = stage != Stage::AtTheTip && claimed >= open;
         let last_to_fetch = matches!(stage, Stage::Rejoining(_)).then(|| {
             // A draft whose batches are all here is most likely the block, but its leader may lie.
             let patience_ends = cx.peers.opened + cx.pacemaker.commit_wait();
