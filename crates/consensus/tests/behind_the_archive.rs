@@ -3,7 +3,7 @@
 mod common;
 
 use common::Process;
-use keyturn_chain::{Height, Occupant, SeatId};
+use keyturn_chain::{Height, Occupant, SeatId, ValidatorId};
 use keyturn_consensus::{CLAIM_PATIENCE, Input, SeatIds, Standing};
 
 const INTACT: [(u32, bool); 2] = [(0, false), (1, false)];
@@ -80,4 +80,16 @@ fn a_claim_is_overdue_only_from_the_end_of_the_archive_on() {
         assert!(height >= end || !process.core.is_voting(), "it signs at {height}");
     }
     assert!(process.core.is_voting());
+}
+
+#[test]
+fn a_process_whose_claim_is_under_way_asks_again_only_in_time_for_it_to_be_overdue() {
+    let mut process = restarted(Some(EARLIER_START));
+    (0..3).for_each(|peer| process.hear(peer, true, false, Vec::new()));
+    let asks_at = |height: &u64| {
+        process.open(Height(*height), Some(EARLIER_START));
+        assert!(process.core.claim().is_some());
+        process.core.awaits(ValidatorId(0))
+    };
+    assert_eq!((6..5 + CLAIM_PATIENCE).find(asks_at), Some(5 + CLAIM_PATIENCE / 2));
 }

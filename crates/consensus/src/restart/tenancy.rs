@@ -187,7 +187,11 @@ impl Tenancy {
 
     pub fn awaits(&self, peer: ValidatorId, found: &Findings, open: Height) -> bool {
         let survey = &found.survey;
+        // Each answer costs a peer a signature, and none can call back a claim that is on its way.
+        let is_claim_new = self.stage == Stage::Inheriting
+            && self.claims_since.is_some_and(|first| open < first + CLAIM_PATIENCE / 2);
         let wants_seat = found.is_seated()
+            && (survey.stalled || !is_claim_new)
             && !matches!(self.stage, Stage::Holding | Stage::Rivalled | Stage::Displaced);
         let from = if wants_seat { open } else { Height::GENESIS };
         (wants_seat || !survey.caught_up) && (survey.stalled || !survey.votes_from(peer, from))
