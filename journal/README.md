@@ -66,6 +66,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [storage](storage.md), [indexes](indexes.md) | Files that are written once, and no key-value store |
 | [fair-queue](fair-queue.md) | One rule for the shares of lanes, clients and guests |
 | [credit](credit.md) | A node holds what blocks take from it in one wait, and sends a transfer again only when its batch is dead |
+| [cliff](cliff.md) | A slow block is no overload, and in an overload a lane spends its credit at an even pace |
 | [overload](overload.md) | Why an overload collapsed, and why batches expired in one |
 | [serving](serving.md) | Guides into bodies, pushed statement pages, and queues in which payments pass reads |
 | [reference-index](reference-index.md) | Lasting references are found by hashed runs with filters, which beat fjall and redb |

@@ -27,6 +27,9 @@ PHASES = {
     "stored": "Has stored the block",
 }
 CAUSES = "late batches; verifying and executing; signing and syncing"
+LANES = {"own": "Went in the entry node's lane", "peer": "Were passed"}
+MISSES = ("0", "1", "more")
+REQUEUED = ("expired", "lost", "declined")
 WITHHELD = "cores:withheld by the host"
 
 # One run's cell in each row of a table.
@@ -73,6 +76,7 @@ def columns(run: Run) -> Iterator[tuple[str, Column]]:
             pace = {"Blocks a second": number(len(within) / len(seconds), 2)}
             yield f"While {time}: ms after due; half; 90%; the last", phases(within) | pace
             yield f"While {time}: the machines", cores(usage, seconds) | last(within, usage)
+            yield f"While {time}: the payments", payments(usage, seconds)
 
 
 def number(value: float | None, digits: int = 0) -> str:
@@ -242,6 +246,34 @@ def cores(usage: list[dict[int, dict[str, float]]], seconds: set[int]) -> Column
         marks = (unit * quantile(each(name), share) for share in (0.5, 0.9, 1))
         column[f"{words}: half; 90%; the most"] = numbers(marks)
     return column
+
+
+def payments(usage: list[dict[int, dict[str, float]]], seconds: set[int]) -> Column:
+    """Which lanes carried them, and which blocks they missed, as their entry nodes counted."""
+    periods = [period for own in usage for second, period in own.items() if second in seconds]
+
+    def total(name: str) -> float:
+        return sum(period.get(f"keyturn_{name}", 0) for period in periods)
+
+    def shares(counts: Iterable[float], whole: float) -> str:
+        return "; ".join(f"{count / whole:.1%}" for count in counts)
+
+    by_lane = {
+        words: [total(f'entered_payments_total{{lane="{lane}",missed="{it}"}}') for it in MISSES]
+        for lane, words in LANES.items()
+    }
+    if not (paid := sum(map(sum, by_lane.values()))):
+        return {}
+    column = {
+        f"{words}, and missed no block; one; more": shares(counts, paid)
+        for words, counts in by_lane.items()
+    }
+    again = (total(f'requeued_payments_total{{cause="{cause}"}}') for cause in REQUEUED)
+    column["Sent again, since a batch expired; a peer lost them; declined them"] = shares(
+        again, paid
+    )
+    overloaded = total("overloaded_blocks_total") / max(1, total("blocks_total"))
+    return column | {"Blocks at which a node was in an overload": percent(overloaded)}
 
 
 def last(blocks: list[Block], usage: list[dict[int, dict[str, float]]]) -> Column:

@@ -52,17 +52,19 @@ impl Carriers {
     }
 
     /// The near peer with the quietest lane, or else a far one, and how many of its `quota` of bytes a
-    /// height are left. Only a peer whose link `is_open` counts.
+    /// height are left. Only a peer whose link `is_open` counts, and those that have not cut come last.
     pub fn quietest(
         &mut self,
         quota: usize,
         is_open: impl Fn(ValidatorId) -> bool,
+        has_cut: impl Fn(ValidatorId) -> bool,
     ) -> Option<(ValidatorId, usize)> {
         let candidates = self.candidates();
         let passed = |it: &Carrier| self.passed.get(&it.id).map_or(0, |bytes| *bytes);
         let fit = candidates.filter(|(_, it)| passed(it) < quota && is_open(it.id));
-        let best =
-            fit.min_by_key(|(is_shunned, it)| (*is_shunned, it.is_far, it.load + passed(it)));
+        let best = fit.min_by_key(|(is_shunned, it)| {
+            (*is_shunned, it.is_far, !has_cut(it.id), it.load + passed(it))
+        });
         best.map(|(_, it)| (it.id, quota - passed(&it)))
     }
 

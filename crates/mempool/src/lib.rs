@@ -32,7 +32,7 @@ pub use fair::FairQueue;
 pub use intake::Intake;
 pub use offer_name::OfferName;
 pub use peer::Peer;
-pub use pending::{Passing, Pending};
+pub use pending::{Arrival, Passing, Pending, Tally};
 pub use pre_verifying::PreVerifying;
 pub use queue::size;
 pub use ration::{GUEST_BYTES_A_SECOND, LEAST_RATION, MESSAGE_COST_BYTES, Ration};

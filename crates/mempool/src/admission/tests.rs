@@ -691,7 +691,7 @@ fn what_no_client_waits_for_any_longer_leaves_the_lane() {
     entry.send(&[&elsewhere, &abandoned]);
     entry.admit_all();
     let (mut lane, limits) = (Pending::default(), Limits { block: 1 << 20, ..Limits::default() });
-    lane.offer(entry.offered.clone(), entry.now, limits);
+    lane.offer(entry.offered.clone(), <_>::default(), limits);
     let mut queued = |entry: &mut Entry| {
         entry.drain();
         lane.withdraw(std::mem::take(&mut entry.withdrawn));

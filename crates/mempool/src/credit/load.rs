@@ -24,7 +24,15 @@ impl Load {
     }
 
     pub fn times(self, factor: f64) -> Self {
-        Self { bytes: (self.bytes as f64 * factor) as usize, work: self.work.mul_f64(factor) }
+        Self {
+            bytes: (self.bytes as f64 * factor).round() as usize,
+            work: self.work.mul_f64(factor),
+        }
+    }
+
+    /// What comes in a second, if this comes in `time`.
+    pub fn a_second_of(self, time: Duration) -> Self {
+        self.times(time.as_secs_f64().recip())
     }
 
     /// The larger of the two in each measure.
@@ -35,6 +43,12 @@ impl Load {
     pub fn saturating_sub(self, other: Self) -> Self {
         let bytes = self.bytes.saturating_sub(other.bytes);
         Self { bytes, work: self.work.saturating_sub(other.work) }
+    }
+
+    /// The part of `whole` that this is, in the measure in which that is most.
+    pub fn part_of(self, whole: Self) -> f64 {
+        let work = self.work.div_duration_f64(whole.work.max(Duration::from_nanos(1)));
+        work.max(self.bytes as f64 / whole.bytes.max(1) as f64)
     }
 
     pub fn is_within(self, limit: Self) -> bool {

@@ -1,19 +1,24 @@
 //! How much a node may have between its clients and a block (journal/credit.md).
 //!
-//! A node's *credit* is what blocks take from it in the time that a payment may wait. By Little's law its
-//! payments then wait about that long at the most. Where they wait less the credit grows, so what quiet
+//! In an overload, a node's *credit* is what blocks take from it in the time that a payment may wait. By
+//! Little's law its payments then wait about that long. Where they wait less the credit grows, so what quiet
 //! nodes leave goes to busy ones. It is never less than its weight's share of what blocks take from all.
+//! At other times a node takes more on trust, so that a slow block or a rise of the load meets no refusal.
 //!
 //! Admission refuses what is beyond the credit. The lane sends all that admission takes, as fast as its
 //! links have shown that they can take it.
 
 mod load;
+mod rates;
+#[cfg(test)]
+mod tests;
 mod uplink;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 pub use self::load::Load;
+use self::rates::Rates;
 use self::uplink::Uplink;
 pub use self::uplink::{Delivered, Fate};
 
@@ -22,6 +27,9 @@ const WAIT: Duration = Duration::from_millis(1500);
 /// What all nodes together may hold however little blocks take, as in a halt. While blocks leave some of
 /// it unused, each node may hold that on top, so that a payroll starts fast.
 const LEAST: Load = Load { bytes: 16 << 20, work: Duration::from_millis(200) };
+
+/// A limit counts as used up from this part on.
+const USED_UP: f64 = 7.0 / 8.0;
 
 /// What admission goes by.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -38,6 +46,22 @@ impl Default for Grant {
     }
 }
 
+/// How fast a node may send new transfers: so much `load` in so much `time`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Pace {
+    pub load: Load,
+    pub time: Duration,
+}
+
+impl Pace {
+    /// Until when it is used up by a transfer that `came` then, if those before it had used it `until` then.
+    /// A little of what goes unused is saved, since transfers come in groups.
+    pub fn after(self, until: Duration, came: Duration, load: Load) -> Duration {
+        let begins = until.max(came.saturating_sub(self.time / 8));
+        begins + self.time.mul_f64(load.part_of(self.load).min(1.0))
+    }
+}
+
 /// What a new block shows.
 #[derive(Debug, Clone, Copy)]
 pub struct Taken {
@@ -45,9 +69,15 @@ pub struct Taken {
     /// What it holds of this node's clients, in any lane, and of all nodes' clients.
     pub own: Load,
     pub all: Load,
-    /// What this node held when the block came, and how long the oldest of that had waited.
+    /// What this node held when the block came, how long the oldest of that had waited, and the oldest
+    /// that had not left its lane.
     pub held: Load,
     pub longest_wait: Duration,
+    pub unsent_wait: Duration,
+    /// The batches of all lanes that waited then, unless sync has brought the block.
+    pub waiting: Option<Load>,
+    /// Whether it has left out many that were sent in good time.
+    pub has_leftovers: bool,
     pub delivered: Delivered,
 }
 
@@ -60,15 +90,18 @@ pub struct Place {
     pub share: f64,
     /// How many times it writes each byte that it sends.
     pub copies: usize,
+    /// The bytes that it may have under way on links that have shown no fault.
+    pub least_window: usize,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Pressure {
-    /// It takes more than it has earned, so that a rise of the load meets no refusal.
     Calm,
-    /// Transfers have waited too long. That ends once the credit has not been used up for the blocks of
+    /// More has come than blocks take. That ends once the credit has not been used up for the blocks of
     /// one wait, since short waits alone only show that the limit works.
-    Over { quiet_blocks: usize },
+    Over {
+        quiet_blocks: usize,
+    },
 }
 
 #[derive(Debug)]
@@ -77,10 +110,17 @@ pub struct Credit {
     blocks: VecDeque<Taken>,
     /// How long the last light blocks took.
     unloaded: [Duration; 3],
+    rates: Rates,
     pressure: Pressure,
-    grant: Grant,
-    /// The credit that is left if no block has come by that time.
-    in_a_halt: (Duration, Load),
+    /// For how many blocks it has not been calm. The blocks before that may have been nearly empty.
+    overloaded_blocks: usize,
+    /// The credit in an overload or a halt, and at other times.
+    earned: Load,
+    trusted: Load,
+    is_working_off: bool,
+    /// The time whose payments the credit is for, and the most that late blocks may make of that.
+    span: Duration,
+    longest: Duration,
     /// What the chain takes in a block time.
     usual_block: Load,
     pub uplink: Uplink,
@@ -91,9 +131,14 @@ impl Default for Credit {
         Self {
             blocks: VecDeque::new(),
             unloaded: Default::default(),
+            rates: Rates::default(),
             pressure: Pressure::Calm,
-            grant: Grant::default(),
-            in_a_halt: (Duration::MAX, LEAST),
+            overloaded_blocks: 0,
+            earned: LEAST,
+            trusted: LEAST,
+            is_working_off: false,
+            span: WAIT,
+            longest: WAIT,
             usual_block: Load::default(),
             uplink: Uplink::default(),
         }
@@ -103,8 +148,35 @@ impl Default for Credit {
 impl Credit {
     /// In a halt every node's clients would fill what is spare, and the backlog would take long to settle.
     pub fn grant(&self, now: Duration) -> Grant {
-        let (since, credit) = self.in_a_halt;
-        if now < since { self.grant } else { Grant { credit, ..self.grant } }
+        let is_halted = self.blocks.back().is_some_and(|it| now >= it.at + self.longest);
+        let is_trusted = self.pressure == Pressure::Calm && !is_halted;
+        let credit = if is_trusted { self.trusted } else { self.earned };
+        Grant { credit, is_working_off: self.is_working_off }
+    }
+
+    /// In an overload, each block frees credit at all nodes at once, and their clients fill it at once.
+    /// Sent as it comes, that would clog the links for the next block, and leave them idle for the one
+    /// after. So a node spends its credit evenly, in a little less than the two blocks that a payment needs.
+    pub fn pace(&self) -> Option<Pace> {
+        let time = (2 * self.rates.cycle).min(self.longest).mul_f64(USED_UP);
+        (self.pressure != Pressure::Calm).then_some(Pace { load: self.earned, time })
+    }
+
+    /// Takes in the batches of all lanes that are `waiting`, and whether many of them `are_late`.
+    ///
+    /// Behind a slow block they pile up too, but only at the usual rate, and the next block takes them
+    /// all. So it is an overload only if they have come faster than blocks have lately taken them.
+    pub fn note_waiting(&mut self, now: Duration, waiting: Load, are_late: bool) {
+        let mut newest = self.blocks.iter().rev();
+        let (Some(last), Some(before)) = (newest.next(), newest.next()) else { return };
+        // A load that has just begun shows only in the last block.
+        let took = last.at.saturating_sub(before.at).max(self.span / 3);
+        let usual = self.rates.all.max(last.all.a_second_of(took));
+        let time = now.saturating_sub(before.at).div_f64(USED_UP).max(self.span);
+        let expected = usual.times(time.as_secs_f64()).max(LEAST);
+        if (are_late || last.has_leftovers) && !waiting.is_within(expected) {
+            self.pressure = Pressure::Over { quiet_blocks: 0 };
+        }
     }
 
     pub fn usual_block(&self) -> Load {
@@ -125,33 +197,66 @@ impl Credit {
     }
 
     pub fn note_block(&mut self, block: Taken, place: Place) {
-        let Place { block_time, lanes, share, copies } = place;
+        let Place { block_time, lanes, share, copies, least_window } = place;
         let wait = WAIT.max(3 * block_time);
         let count = wait.div_duration_f64(block_time) as usize;
-        if let Some(last) = self.blocks.back() {
-            self.note_pace(block.at.saturating_sub(last.at), block.all);
-        }
+        let cycle = self.blocks.back().map(|last| block.at.saturating_sub(last.at));
+        cycle.into_iter().for_each(|took| self.note_pace(took, block.all));
         self.blocks.push_back(block);
         self.blocks.drain(..self.blocks.len().saturating_sub(count + 1));
         // Blocks that come sooner than a block time apart make up for a late one, and show no higher rate.
         let least = block_time * (self.blocks.len() as u32 - 1).max(1);
         let took = least.max(block.at.saturating_sub(self.blocks[0].at));
-        let recent = || self.blocks.iter().skip(1);
         // Far or failed validators make blocks late at any load, and a credit for less than the wait with
         // no queue would shrink to nothing.
-        let longest = (wait * 4 / 3).max(3 * self.unloaded_block());
-        let part = took.clamp(wait, longest).div_duration_f64(took);
-        let own = recent().map(|it| it.own).sum::<Load>().times(part);
-        let all = recent().map(|it| it.all).sum::<Load>();
+        self.longest = (wait * 4 / 3).max(3 * self.unloaded_block());
+        self.span = took.clamp(wait, self.longest);
+        let recent = || self.blocks.iter().skip(1);
+        let [own, all] =
+            [|it: &Taken| it.own, |it: &Taken| it.all].map(|of| recent().map(of).sum::<Load>());
+        self.overloaded_blocks =
+            if self.pressure == Pressure::Calm { 0 } else { self.overloaded_blocks + 1 };
+        let is_jammed = took.mul_f64(USED_UP) > wait || recent().any(|it| it.has_leftovers);
+        match cycle.filter(|_| is_jammed && self.overloaded_blocks > count) {
+            Some(cycle) => {
+                self.rates.blend([block.own, block.all], cycle.min(self.longest), block_time)
+            }
+            None => self.rates.set([own, all], took, recent().count()),
+        }
         self.usual_block = all.times(block_time.div_duration_f64(took));
-        let all = all.times(part);
-        let fair = all.times(share);
-        let written = recent().map(|it| it.delivered.arrived).sum::<usize>() as f64;
-        let earned = written.max((fair.bytes * copies) as f64 / part) * wait.div_duration_f64(took);
-        self.uplink.note_block(block.delivered, earned as usize);
+        let written = recent().map(|it| it.delivered.arrived).sum::<usize>();
+        let carried = written.max(all.times(share).bytes * copies) as f64;
+        let window = (2.0 * carried * wait.div_duration_f64(took)) as usize;
+        self.uplink.note_block(block.delivered, window.max(least_window));
+        let own_bytes = own.times(self.span.div_duration_f64(took)).bytes;
 
-        let is_late = block.longest_wait > longest;
-        let is_used_up = !block.held.is_within(self.grant.credit.times(7.0 / 8.0));
+        let [own, all] =
+            [self.rates.own, self.rates.all].map(|it| it.times(self.span.as_secs_f64()));
+        self.judge_pressure(&block, all, share > 0.0, count);
+        let earned = own.max(all.times(share)).max(LEAST.times(1.0 / lanes as f64));
+        // The clients of a busy node that fails may all come here, and add nothing to the blocks.
+        let trusted = earned.times(1.5) + LEAST.saturating_sub(all).max(all.times(1.0 / 6.0));
+        // While batches queue, the chain loses nothing if there are fewer.
+        let earned = if block.has_leftovers { earned.times(0.75) } else { earned };
+        let most =
+            self.uplink.narrow_window().map_or(usize::MAX, |it| 2 * own_bytes.max(it / copies));
+        [self.earned, self.trusted] =
+            [earned, trusted].map(|it| Load { bytes: it.bytes.min(most), ..it });
+        self.is_working_off = block.longest_wait > wait && own_bytes > 0 && written > 0;
+    }
+
+    /// Blocks take `all` of all nodes in the time of the credit, and one wait has `count` of them.
+    fn judge_pressure(&mut self, block: &Taken, all: Load, has_lane: bool, count: usize) {
+        let is_late = match block.waiting {
+            // One slow block or lost pass is no overload.
+            Some(_) => {
+                block.longest_wait > 2 * self.longest || block.unsent_wait > self.longest / 2
+            }
+            // A validator that is behind cannot tell whether the others have room.
+            None => has_lane || block.longest_wait > self.longest,
+        };
+        let is_used_up = !block.held.is_within(self.earned.times(USED_UP))
+            || block.waiting.is_some_and(|it| !it.is_within(all.times(USED_UP).max(LEAST)));
         self.pressure = match self.pressure {
             Pressure::Calm if !is_late => Pressure::Calm,
             Pressure::Over { quiet_blocks } if !is_late && !is_used_up => {
@@ -162,119 +267,5 @@ impl Credit {
             }
             _ => Pressure::Over { quiet_blocks: 0 },
         };
-        let earned = own.max(fair).max(LEAST.times(1.0 / lanes as f64));
-        // The clients of a busy node that fails may all come here, and add nothing to the blocks.
-        let spare = LEAST.saturating_sub(all).max(all.times(1.0 / 6.0));
-        let credit = match self.pressure {
-            Pressure::Calm => earned.times(1.5) + spare,
-            Pressure::Over { .. } => earned,
-        };
-        let most =
-            self.uplink.narrow_window().map_or(usize::MAX, |it| 2 * own.bytes.max(it / copies));
-        let [earned, credit] = [earned, credit].map(|it| Load { bytes: it.bytes.min(most), ..it });
-        self.in_a_halt = (block.at + longest, earned);
-        let is_working_off = block.longest_wait > wait && own.bytes > 0 && written > 0.0;
-        self.grant = Grant { credit, is_working_off };
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const BLOCK: Duration = Duration::from_millis(500);
-    const PLACE: Place = Place { block_time: BLOCK, lanes: 100, share: 0.01, copies: 20 };
-
-    /// So many lattice payments.
-    fn load(count: usize) -> Load {
-        Load { bytes: 3400 * count, work: Duration::from_micros(72) * count as u32 }
-    }
-
-    #[derive(Default)]
-    struct Node {
-        credit: Credit,
-        now: Duration,
-    }
-
-    impl Node {
-        fn room(&self) -> usize {
-            let (credit, each) = (self.credit.grant(self.now).credit, load(1000));
-            (credit.bytes / 3400).min((1000.0 * credit.work.div_duration_f64(each.work)) as usize)
-        }
-
-        /// A block that `took` so long takes `own` of the `held` payments, and `others` of other nodes.
-        fn commit(&mut self, took: Duration, (held, own): (usize, usize), others: usize) {
-            self.now += took;
-            let longest_wait = took.mul_f64(held as f64 / own.max(1) as f64);
-            let (all, own, held) = (load(own + others), load(own), load(held));
-            let delivered = Delivered { arrived: own.bytes, ..Delivered::default() };
-            let taken = Taken { at: self.now, own, all, held, longest_wait, delivered };
-            self.credit.note_block(taken, PLACE);
-        }
-
-        /// Clients would fill any credit. Returns what it holds in the end.
-        fn overload(&mut self, took: Duration, most: usize, others: usize) -> usize {
-            for _ in 0..30 {
-                self.commit(took, (self.room(), most.min(self.room() / 2)), others);
-            }
-            self.room()
-        }
-    }
-
-    #[test]
-    fn an_overloaded_node_holds_what_blocks_take_from_it_in_one_wait() {
-        assert_eq!(Node::default().overload(BLOCK, 300, 5000), 900);
-        assert!((799..=800).contains(&Node::default().overload(3 * BLOCK / 2, 300, 5000)));
-    }
-
-    #[test]
-    fn a_node_keeps_its_weights_share_however_little_it_has_used() {
-        let mut node = Node::default();
-        (0..10).for_each(|_| node.commit(BLOCK, (50, 1), 9999));
-        assert_eq!(node.room(), 3 * 100);
-    }
-
-    #[test]
-    fn what_other_nodes_leave_goes_to_a_busy_one_within_seconds() {
-        let mut node = Node::default();
-        node.overload(BLOCK, 100, 5000);
-        let blocks = (1..30).find(|_| {
-            node.commit(BLOCK, (node.room(), node.room().min(5000)), 0);
-            node.room() >= 10_000
-        });
-        assert!(blocks.is_some_and(|count| count <= 10), "{blocks:?}");
-    }
-
-    #[test]
-    fn blocks_that_are_slow_at_any_load_leave_a_node_its_credit() {
-        let mut node = Node::default();
-        (0..4).for_each(|_| node.commit(3 * BLOCK, (0, 0), 0));
-        (0..30).for_each(|_| node.commit(3 * BLOCK, (1000, 500), 0));
-        assert!(node.room() > 1000, "{}", node.room());
-    }
-
-    #[test]
-    fn in_a_halt_a_node_takes_only_what_it_has_earned() {
-        let mut node = Node::default();
-        (0..4).for_each(|_| node.commit(BLOCK, (200, 100), 5900));
-        node.now += 4 * BLOCK;
-        assert_eq!(node.room(), 300);
-    }
-
-    #[test]
-    fn an_overload_leaves_no_trace() {
-        let [mut calm, mut tried] = [(); 2].map(|()| Node::default());
-        tried.overload(3 * BLOCK, 300, 20_000);
-        for node in [&mut calm, &mut tried] {
-            (0..8).for_each(|_| node.commit(BLOCK, (200, 100), 3000));
-        }
-        assert_eq!(calm.credit.grant(calm.now), tried.credit.grant(tried.now));
-    }
-
-    #[test]
-    fn an_idle_node_of_a_busy_network_takes_a_fifth_of_its_traffic_at_once() {
-        let mut node = Node::default();
-        (0..4).for_each(|_| node.commit(BLOCK, (0, 0), 6000));
-        assert!(node.room() > 12_000 / 5, "{}", node.room());
     }
 }

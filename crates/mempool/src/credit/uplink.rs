@@ -53,7 +53,7 @@ struct Ceiling {
 
 #[derive(Debug, Default)]
 pub struct Uplink {
-    /// What blocks have lately taken in the time of one wait.
+    /// The window of sound links: twice what blocks have lately taken in one wait, so that it can grow.
     earned: usize,
     ceiling: Option<Ceiling>,
     under_way: usize,
@@ -65,9 +65,9 @@ pub struct Uplink {
 }
 
 impl Uplink {
-    /// The bytes that may be under way. They are twice what has been earned, so that they can grow.
+    /// The bytes that may be under way.
     pub fn window(&self) -> usize {
-        FIRST_BYTES.max(2 * self.earned).min(self.ceiling.map_or(usize::MAX, |it| it.bytes))
+        FIRST_BYTES.max(self.earned).min(self.ceiling.map_or(usize::MAX, |it| it.bytes))
     }
 
     /// The window, if the links have lately carried less than any lane may begin with.
@@ -146,7 +146,7 @@ mod tests {
 
     /// Ends a height at which so many bytes `arrived`, and gives the room of the next.
     fn commit(uplink: &mut Uplink, arrived: usize, slowest: Fate) -> usize {
-        uplink.note_block(Delivered { arrived, under_way: 0, slowest }, arrived);
+        uplink.note_block(Delivered { arrived, under_way: 0, slowest }, 2 * arrived);
         uplink.room()
     }
 

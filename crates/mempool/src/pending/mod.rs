@@ -3,10 +3,12 @@
 //! A transfer is in one place at a time: in line here, in a batch of this lane, or passed to one peer. It
 //! gets back in line only once that batch or pass is dead, and the oldest go first.
 
+mod line;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,68 +16,10 @@ use hashbrown::HashSet;
 use keyturn_chain::{AccountId, Height, Transfer, ValidatorId};
 use keyturn_ledger::{Batch, Block};
 
-use crate::credit::Load;
+pub use self::line::{Arrival, Parcel};
+use self::line::{Entry, Line, entries};
+use crate::credit::{Load, Pace};
 use crate::{BatchStore, Limits, OfferName};
-
-#[derive(Debug)]
-struct Entry {
-    transfer: Transfer,
-    load: Load,
-    since: Duration,
-}
-
-impl Entry {
-    fn name(&self) -> OfferName {
-        OfferName::of(&self.transfer)
-    }
-}
-
-/// Oldest first.
-#[derive(Debug, Default)]
-struct Line {
-    entries: VecDeque<Entry>,
-    bytes: usize,
-}
-
-impl Line {
-    /// Adds entries until it holds `cap` bytes. Admission reminds the lane of the rest.
-    fn extend(&mut self, entries: impl IntoIterator<Item = Entry>, cap: usize) {
-        for entry in entries {
-            if self.bytes < cap {
-                self.bytes += entry.load.bytes;
-                self.entries.push_back(entry);
-            }
-        }
-    }
-
-    /// Moves the oldest to `taken`, until they have used up `room`.
-    fn take(&mut self, room: &mut usize, taken: &mut Vec<Entry>) {
-        while let Some(entry) = self.entries.pop_front_if(|_| *room > 0) {
-            self.bytes -= entry.load.bytes;
-            *room = room.saturating_sub(entry.load.bytes);
-            taken.push(entry);
-        }
-    }
-
-    fn retain(&mut self, keep: impl FnMut(&Entry) -> bool) {
-        self.entries.retain(keep);
-        self.bytes = self.entries.iter().map(|it| it.load.bytes).sum();
-    }
-}
-
-/// Transfers that have left the line, and are yet to be sent.
-#[derive(Debug, Default)]
-pub struct Parcel(Vec<Entry>);
-
-impl Parcel {
-    pub fn transfers(&self) -> Vec<Transfer> {
-        self.0.iter().map(|it| it.transfer.clone()).collect()
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.0.iter().map(|it| it.load.bytes).sum()
-    }
-}
 
 /// To whom transfers are passed, and when.
 #[derive(Debug, Clone, Copy)]
@@ -104,12 +48,30 @@ pub struct Pending {
     /// What has been sent before, and what has not.
     again: Line,
     fresh: Line,
+    /// What may not leave yet, and until when the transfers before it have used up the pace.
+    held_back: Line,
+    pace: Option<Pace>,
+    paced_until: Duration,
     /// What peers have passed, each with the open height when it came. They send again what is lost.
     carried: VecDeque<(Height, Line)>,
     sent: Vec<(Arc<Batch>, Vec<Entry>)>,
     passes: Vec<Pass>,
     /// What blocks have taken since the last height opened.
     taken: Load,
+    tally: Tally,
+}
+
+/// What has become of this node's clients' payments at one height.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// Those that the block holds in this node's lane and in peers', by whether they have missed no block,
+    /// one, or more.
+    pub in_own_lane: [usize; 3],
+    pub passed: [usize; 3],
+    /// Those that got back in line.
+    pub expired: usize,
+    pub lost_by_peers: usize,
+    pub declined: usize,
 }
 
 /// What has become of the transfers at the end of a height.
@@ -118,11 +80,20 @@ pub struct Settled {
     pub taken: Load,
     /// The peers that have lost what they were passed.
     pub losers: Vec<ValidatorId>,
+    pub tally: Tally,
 }
 
-fn entries(transfers: Vec<Transfer>, since: Duration) -> impl Iterator<Item = Entry> {
-    let entry = move |transfer| Entry { load: Load::of(&transfer), transfer, since };
-    transfers.into_iter().map(entry)
+fn payments(entries: &[Entry]) -> usize {
+    entries.iter().map(|it| it.transfer.order.member_count()).sum()
+}
+
+/// Counts what the block at `height` has taken, and returns its load.
+fn count(taken: impl Iterator<Item = Entry>, height: Height, by_misses: &mut [usize; 3]) -> Load {
+    let note = |it: Entry| {
+        by_misses[height.since(it.came.due).min(2) as usize] += it.transfer.order.member_count();
+        it.load
+    };
+    taken.map(note).sum()
 }
 
 fn names<'a>(batches: impl Iterator<Item = &'a Arc<Batch>>) -> HashSet<OfferName> {
@@ -131,8 +102,23 @@ fn names<'a>(batches: impl Iterator<Item = &'a Arc<Batch>>) -> HashSet<OfferName
 
 impl Pending {
     /// Takes what this node's clients send. Admission bounds it.
-    pub fn offer(&mut self, transfers: Vec<Transfer>, now: Duration, limits: Limits) {
-        self.fresh.extend(entries(transfers, now), 2 * limits.block);
+    pub fn offer(&mut self, transfers: Vec<Transfer>, came: Arrival, limits: Limits) {
+        self.release(came.at, self.pace);
+        let room = (2 * limits.block).saturating_sub(self.fresh.bytes);
+        self.held_back.extend(entries(transfers, came), room);
+        self.release(came.at, self.pace);
+    }
+
+    /// Lets new transfers get in line, at this pace from `now` on, or else at once.
+    pub fn release(&mut self, now: Duration, pace: Option<Pace>) {
+        self.pace = pace;
+        let is_due = |until| pace.is_none() || until <= now;
+        while let Some(entry) = self.held_back.entries.pop_front_if(|_| is_due(self.paced_until)) {
+            self.held_back.bytes -= entry.load.bytes;
+            self.paced_until =
+                pace.map_or(now, |it| it.after(self.paced_until, entry.came.at, entry.load));
+            self.fresh.extend([entry], usize::MAX);
+        }
     }
 
     /// Takes what has had no outcome for some blocks. Most of that is just slow. Only what this node has
@@ -141,7 +127,7 @@ impl Pending {
     pub fn remind(
         &mut self,
         mut transfers: Vec<Transfer>,
-        now: Duration,
+        came: Arrival,
         limits: Limits,
     ) -> Vec<ValidatorId> {
         let reminded = HashSet::<_>::from_iter(transfers.iter().map(OfferName::of));
@@ -155,19 +141,25 @@ impl Pending {
         }
         let known = HashSet::<_>::from_iter(self.all().map(Entry::name));
         transfers.retain(|it| !known.contains(&OfferName::of(it)));
-        self.again.extend(entries(transfers, now), 2 * limits.block);
+        self.again.extend(entries(transfers, came), 2 * limits.block);
         losers
     }
 
     fn all(&self) -> impl Iterator<Item = &Entry> {
         let sent = self.sent.iter().flat_map(|(_, entries)| entries);
         let passed = self.passes.iter().flat_map(|it| &it.entries);
-        self.again.entries.iter().chain(&self.fresh.entries).chain(sent).chain(passed)
+        let lines = [&self.again, &self.fresh, &self.held_back];
+        lines.into_iter().flat_map(|line| &line.entries).chain(sent).chain(passed)
     }
 
     /// All that no block has taken yet, and since when the oldest of that waits.
     pub fn held(&self) -> (Load, Option<Duration>) {
-        (self.all().map(|it| it.load).sum(), self.all().map(|it| it.since).min())
+        (self.all().map(|it| it.load).sum(), self.all().map(|it| it.came.at).min())
+    }
+
+    /// Since when the oldest waits that has never been sent or passed.
+    pub fn unsent_since(&self) -> Option<Duration> {
+        self.fresh.entries.front().or(self.held_back.entries.front()).map(|it| it.came.at)
     }
 
     /// Forgets what no client waits for any longer.
@@ -193,6 +185,7 @@ impl Pending {
     fn forget(&mut self, is_over: impl Fn(&Entry) -> bool) -> Load {
         self.again.retain(|it| !is_over(it));
         self.fresh.retain(|it| !is_over(it));
+        self.held_back.retain(|it| !is_over(it));
         let sent = self.sent.iter_mut().map(|(_, entries)| entries);
         let left = sent.chain(self.passes.iter_mut().map(|it| &mut it.entries));
         left.flat_map(|entries| entries.extract_if(.., |it| is_over(it))).map(|it| it.load).sum()
@@ -205,7 +198,7 @@ impl Pending {
             self.carried.push_back((self.open, Line::default()));
         }
         let (_, line) = self.carried.back_mut().expect("it has just been added");
-        line.extend(entries(transfers, Duration::ZERO), line.bytes + room);
+        line.extend(entries(transfers, Arrival::default()), line.bytes + room);
     }
 
     pub fn carried_bytes(&self) -> usize {
@@ -271,14 +264,23 @@ impl Pending {
         let is_it = |it: &Pass| it.passing.peer == peer && it.first == Some(first);
         let Some(at) = self.passes.iter().position(is_it) else { return false };
         let Pass { entries, .. } = self.passes.remove(at);
+        self.tally.declined += payments(&entries);
         self.line_up_again(entries);
         true
+    }
+
+    /// Takes back all that `peer` was passed.
+    pub fn take_back(&mut self, peer: ValidatorId) {
+        let passes = self.passes.extract_if(.., |it| it.passing.peer == peer);
+        let entries = Vec::from_iter(passes.flat_map(|it| it.entries));
+        self.tally.lost_by_peers += payments(&entries);
+        self.line_up_again(entries);
     }
 
     fn line_up_again(&mut self, entries: Vec<Entry>) {
         if !entries.is_empty() {
             self.again.extend(entries, usize::MAX);
-            self.again.entries.make_contiguous().sort_by_key(|it| it.since);
+            self.again.entries.make_contiguous().sort_by_key(|it| it.came.at);
         }
     }
 
@@ -295,35 +297,36 @@ impl Pending {
         self.carried.retain(|(came_at, line)| line.bytes > 0 && *came_at + store.life() >= open);
         let named = committed.iter().flat_map(|block| &block.batches);
         let named = BTreeMap::from_iter(named.map(|it| (it.hash, it.lane)));
-        let (mut settled, mut lost) = (Settled::default(), Vec::new());
-        settled.taken = std::mem::take(&mut self.taken);
+        let (mut taken, mut tally) = (take(&mut self.taken), take(&mut self.tally));
+        let (mut losers, mut lost) = (Vec::new(), Vec::new());
         let waits =
             |batch: &Batch| store.waiting_in(batch.lane()).any(|it| it.hash() == batch.hash());
         for (batch, entries) in self.sent.extract_if(.., |(batch, _)| !waits(batch)) {
             if named.contains_key(&batch.hash()) {
-                settled.taken = settled.taken + entries.iter().map(|it| it.load).sum();
+                taken = taken + count(entries.into_iter(), open.back(1), &mut tally.in_own_lane);
             } else if committed.is_some() {
                 lost.extend(entries);
             }
         }
+        tally.expired = payments(&lost);
         let (mut lanes, next) = (BTreeMap::new(), store.tempo.heights(1));
         for pass in &mut self.passes {
             let Passing { peer, due, .. } = &mut pass.passing;
             // A block that came by sync may have held anything.
             due.take_if(|_| committed.is_none());
             let (peer, Some(due)) = (*peer, *due) else { continue };
-            let (taken, waiting) = lanes.entry(peer).or_insert_with(|| {
+            let (in_block, waiting) = lanes.entry(peer).or_insert_with(|| {
                 let of_peer = named.iter().filter(|(_, lane)| **lane == peer);
                 (
                     names(of_peer.filter_map(|(hash, _)| store.get(hash))),
                     names(store.waiting_in(peer)),
                 )
             });
-            let taken = pass.entries.extract_if(.., |it| taken.contains(&it.name()));
-            settled.taken = settled.taken + taken.map(|it| it.load).sum();
+            let done = pass.entries.extract_if(.., |it| in_block.contains(&it.name()));
+            taken = taken + count(done, open.back(1), &mut tally.passed);
             pass.is_answered |= store.is_loaded(peer);
             // A peer that has died cannot vouch for its last batches.
-            let is_silent = open >= due + next && !store.has_cut(peer, due) && !has_voted(peer);
+            let is_silent = !store.has_cut(peer, due.min(open.back(next))) && !has_voted(peer);
             let is_overdue = open >= due + if pass.is_answered { store.life() + 1 } else { next };
             // A liar could put them in batch after batch that only this node gets.
             let is_last = open > due + store.life() + 1;
@@ -332,10 +335,11 @@ impl Pending {
             };
             let before = lost.len();
             lost.extend(pass.entries.extract_if(.., is_dead));
-            settled.losers.extend((lost.len() > before && is_overdue).then_some(peer));
+            losers.extend((lost.len() > before && is_overdue).then_some(peer));
         }
         self.passes.retain(|it| !it.entries.is_empty());
+        tally.lost_by_peers += payments(&lost) - tally.expired;
         self.line_up_again(lost);
-        settled
+        Settled { taken, losers, tally }
     }
 }

@@ -41,11 +41,15 @@ impl Lane {
 
     fn offer(&mut self, numbers: impl IntoIterator<Item = u8>) {
         self.now += Duration::from_millis(1);
-        self.pending.offer(payments(numbers), self.now, self.limits);
+        self.pending.offer(payments(numbers), self.arrival(), self.limits);
+    }
+
+    fn arrival(&self) -> Arrival {
+        Arrival { at: self.now, due: self.pending.open }
     }
 
     fn remind(&mut self, numbers: impl IntoIterator<Item = u8>) {
-        self.pending.remind(payments(numbers), self.now, self.limits);
+        self.pending.remind(payments(numbers), self.arrival(), self.limits);
     }
 
     /// The cut of `lane` for the open height.
@@ -175,6 +179,46 @@ fn a_declined_pass_is_back_in_line_at_once_and_only_by_its_own_peers_word() {
     let first = OfferName::of(&payments(lane.pass())[0]);
     assert_eq!([ME, PEER].map(|peer| lane.pending.on_declined(peer, first)), [false, true]);
     assert_eq!(lane.send().1, [1, 2]);
+}
+
+#[test]
+fn a_pass_is_back_in_line_once_its_peer_is_gone() {
+    let mut lane = Lane::new();
+    lane.offer([1, 2]);
+    lane.pass();
+    lane.pending.take_back(ME);
+    assert!(lane.send().1.is_empty());
+    lane.pending.take_back(PEER);
+    assert_eq!(lane.send().1, [1, 2]);
+}
+
+#[test]
+fn at_a_pace_transfers_leave_evenly_and_in_order_and_without_one_at_once() {
+    let (mut lane, ms) = (Lane::new(), Duration::from_millis);
+    let pace = Pace { load: payments(0..8).iter().map(Load::of).sum(), time: ms(800) };
+    lane.now = ms(5000);
+    lane.pending.release(lane.now, Some(pace));
+    lane.offer(1..=9);
+    let mut sent_at = |time, pace| {
+        lane.pending.release(ms(time), pace);
+        lane.send().1
+    };
+    assert_eq!(sent_at(5050, Some(pace)), [1, 2]);
+    assert_eq!(sent_at(5350, Some(pace)), [3, 4, 5]);
+    assert_eq!(sent_at(5350, None), [6, 7, 8, 9]);
+}
+
+#[test]
+fn payments_are_counted_by_their_lane_and_the_blocks_that_they_have_missed() {
+    let mut lane = Lane::new();
+    lane.offer([1, 2]);
+    let (own, _) = lane.send();
+    lane.commit(&[]);
+    lane.offer([3]);
+    lane.pass();
+    let peers = lane.cut(PEER, payments([3]));
+    let tally = Tally { in_own_lane: [0, 2, 0], passed: [1, 0, 0], ..Tally::default() };
+    assert_eq!(lane.commit(&[own, peers]).tally, tally);
 }
 
 #[test]

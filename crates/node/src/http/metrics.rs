@@ -9,6 +9,7 @@ use keyturn_chain::control::view::{GovernanceView, KeyState, Stage};
 use keyturn_crypto::{ProtocolVersion, Suite};
 use keyturn_governance::Governance;
 use keyturn_ledger::Holding;
+use keyturn_mempool::Tally;
 use keyturn_mempool::admission::Admission;
 use keyturn_protocol::executor::Committed;
 use keyturn_protocol::{Event, Standing};
@@ -36,6 +37,9 @@ pub struct Metrics {
     commit_delay: Histogram,
     skips: Labelled<&'static str, Counter>,
     pulled_batches: Counter,
+    overloaded_blocks: Counter,
+    paid: Family<[(&'static str, &'static str); 2], Counter>,
+    sent_again: Labelled<&'static str, Counter>,
     misbehaviours: Counter,
     answers: Labelled<u16, Counter>,
     senders: Mutex<Senders>,
@@ -52,6 +56,9 @@ impl Default for Metrics {
             commit_delay: Histogram::new(DELAY_BUCKETS_S),
             skips: Family::default(),
             pulled_batches: Counter::default(),
+            overloaded_blocks: Counter::default(),
+            paid: Family::default(),
+            sent_again: Family::default(),
             misbehaviours: Counter::default(),
             answers: Family::default(),
             senders: Mutex::default(),
@@ -60,6 +67,7 @@ impl Default for Metrics {
         for timed_out in [false, true] {
             metrics.count_skips(timed_out, 0);
         }
+        metrics.count_paid(&Tally::default());
         for status in [200, 429, 500, 503] {
             drop(metrics.answers.get_or_create(&[("status", status)]));
         }
@@ -74,6 +82,8 @@ impl Metrics {
             Event::Skipped { timed_out, .. } => self.count_skips(*timed_out, 1),
             Event::Equivocation(_) => _ = self.equivocations.inc(),
             Event::Pulled(batches) => _ = self.pulled_batches.inc_by(*batches as u64),
+            Event::Overloaded => _ = self.overloaded_blocks.inc(),
+            Event::Paid(tally) => self.count_paid(tally),
             Event::Misbehaved(..) | Event::Wasteful(_) => _ = self.misbehaviours.inc(),
         }
     }
@@ -86,6 +96,20 @@ impl Metrics {
 
     pub fn count_answer(&self, status: StatusCode) {
         self.answers.get_or_create(&[("status", status.as_u16())]).inc();
+    }
+
+    fn count_paid(&self, tally: &Tally) {
+        for (lane, counts) in [("own", tally.in_own_lane), ("peer", tally.passed)] {
+            for (missed, count) in ["0", "1", "more"].into_iter().zip(counts) {
+                self.paid.get_or_create(&[("lane", lane), ("missed", missed)]).inc_by(count as u64);
+            }
+        }
+        let Tally { expired, lost_by_peers, declined, .. } = *tally;
+        for (cause, count) in
+            [("expired", expired), ("lost", lost_by_peers), ("declined", declined)]
+        {
+            self.sent_again.get_or_create(&[("cause", cause)]).inc_by(count as u64);
+        }
     }
 
     fn count_skips(&self, timed_out: bool, count: u64) {
@@ -146,6 +170,21 @@ impl Scrape {
         );
         self.add("rounds_skipped", "Rounds that this node gave up on", &seen.skips);
         self.add("batches_pulled", "Batches that the node had to ask for", &seen.pulled_batches);
+        self.add(
+            "overloaded_blocks",
+            "Blocks after which the node took no payments on trust, since it saw an overload or was behind",
+            &seen.overloaded_blocks,
+        );
+        self.add(
+            "entered_payments",
+            "Committed payments of this node's clients, by the lane that carried them and the blocks that they missed",
+            &seen.paid,
+        );
+        self.add(
+            "requeued_payments",
+            "Payments that this node sent again, since its batch expired, or a peer lost or declined them",
+            &seen.sent_again,
+        );
         self.add(
             "equivocations",
             "Pairs of conflicting votes by one validator",

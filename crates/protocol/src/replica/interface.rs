@@ -8,6 +8,7 @@ use keyturn_chain::{Height, Occupant, Round, SeatId, ValidatorId, Vote};
 use keyturn_consensus::{Guarding, PastVotes, Standing};
 use keyturn_crypto::Keyring;
 use keyturn_ledger::Bundle;
+use keyturn_mempool::Tally;
 use keyturn_mempool::credit::Grant;
 
 use super::tuning::FAR_BEHIND_BLOCKS;
@@ -114,6 +115,10 @@ pub enum Event {
     Skipped { height: Height, round: Round, leader: ValidatorId, timed_out: bool },
     /// This many batches of a proposal had to be asked for.
     Pulled(usize),
+    /// What has become of this node's clients' payments at a height.
+    Paid(Tally),
+    /// A height has ended in an overload, so this node takes only what it has earned.
+    Overloaded,
     /// A peer sent something that no honest node sends. The shell may close the link.
     Misbehaved(Peer, &'static str),
     /// A validator sends garbage, which costs time to read even if it is never verified. The shell

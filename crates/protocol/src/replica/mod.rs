@@ -341,6 +341,7 @@ impl Replica {
                     self.cx.subscribers.set(id, &Feed::Own, &mut self.cx.fx);
                     self.cx.sources.on_unlinked(id, &mut self.cx.fx);
                     self.cx.clocks.forget(id);
+                    self.flow.on_unlinked(id);
                     self.roll_call.review(id, self.open_height(), &self.cx);
                 }
                 self.cx.fx.task(Task::PeerGone(peer));

@@ -78,6 +78,9 @@ pub struct Era {
     pub sent_by_kind: BTreeMap<String, (f64, f64)>,
     pub pulled_batches: f64,
     pub timeouts: f64,
+    /// Its clients' payments that missed no block, one, or more, and those that it sent again.
+    pub by_misses: [f64; 3],
+    pub requeued: f64,
     /// How long after a block was due the median validator got how far.
     pub moments: BTreeMap<Moment, Spread>,
 }
@@ -305,6 +308,8 @@ impl Era {
             sent_bytes: sent_by_kind.values().map(|(_, bytes)| bytes).sum(),
             sent_by_kind: sent_by_kind.into_iter().map(named).collect(),
             pulled_batches: mean(&|usage| usage.counts.pulled_batches as f64),
+            by_misses: [0, 1, 2].map(|it| mean(&|usage| usage.by_misses[it] as f64)),
+            requeued: mean(&|usage| usage.requeued as f64),
             timeouts: mean(&|usage| usage.counts.timeouts as f64),
             moments: moments.into_iter().map(|(at, times)| (at, Spread::of(times))).collect(),
         }
@@ -338,6 +343,9 @@ impl fmt::Display for Era {
             self.sent_bytes / 1e6,
             listed(&self.sent_by_kind, kind)
         )?;
+        let [none, one, more] = self.by_misses;
+        write!(f, "  payments that missed no block {none:.1}, one {one:.1}, more {more:.1}; ")?;
+        writeln!(f, "sent again {:.1}", self.requeued)?;
         writeln!(f, "  pulled batches {pulled_batches:.2}, timeouts {timeouts:.3}")
     }
 }

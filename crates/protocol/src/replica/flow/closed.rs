@@ -30,6 +30,13 @@ impl Closed<'_> {
         self.expired.iter().any(|batch| Some(batch.lane()) == cx.lane())
     }
 
+    /// Whether the block has left out batches of a third of the weight that went before their lanes' cuts.
+    pub(super) fn has_leftovers(&self, cx: &Context) -> bool {
+        let left = cx.batch_store.waiting().filter(|it| it.height().next() < self.open);
+        let weight = self.committee.weight_of(BTreeSet::from_iter(left.map(|it| it.lane())));
+        !weight.is_under_a_third_of(self.committee.total_weight())
+    }
+
     /// What has become of the bytes that this node had `under_way`.
     pub(super) fn delivered(&self, under_way: usize, cx: &Context) -> Delivered {
         let Some(lane) = cx.lane() else {

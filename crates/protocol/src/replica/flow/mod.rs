@@ -14,7 +14,7 @@ use keyturn_chain::{Committee, Height, Transfer, ValidatorId};
 use keyturn_ledger::{Batch, Bundle};
 use keyturn_mempool::credit::{Credit, Grant, Load, Place, Taken};
 use keyturn_mempool::{
-    Carrier, Carriers, Controls, Intake, OfferName, Pending, REOFFER_BLOCKS, size,
+    Arrival, Carrier, Carriers, Controls, Intake, OfferName, Pending, REOFFER_BLOCKS, Tally, size,
 };
 
 pub use self::closed::Closed;
@@ -23,7 +23,7 @@ pub use self::queues::Queues;
 use super::Context;
 use super::tuning::{overdue_after, quick_batch, stall_after};
 use crate::effects::to;
-use crate::{Consensus, Peer, Task};
+use crate::{Consensus, Event, Peer, Task};
 
 #[derive(Debug, Default)]
 pub struct Flow {
@@ -59,10 +59,10 @@ impl Flow {
     pub fn offer(&mut self, Bundle { controls, transfers }: Bundle, again: bool, cx: &Context) {
         self.controls.add(controls, cx.limits);
         if again && !transfers.is_empty() {
-            let losers = self.pending.remind(transfers, cx.fx.now, cx.limits);
+            let losers = self.pending.remind(transfers, arrival(cx), cx.limits);
             losers.into_iter().for_each(|peer| self.carriers.shun(peer));
         } else {
-            self.pending.offer(transfers, cx.fx.now, cx.limits);
+            self.pending.offer(transfers, arrival(cx), cx.limits);
         }
     }
 
@@ -92,9 +92,10 @@ impl Flow {
     /// Sets room aside for so many bytes of a peer's transfers, if the next ticks have it.
     /// Their entry node's credit has paid for them, so only this lane's own limits count.
     fn reserve(&mut self, bytes: usize, cx: &Context) -> bool {
-        let room = cx.limits.transfers().min(self.credit.uplink.window() / cx.columns.length());
+        let room = cx.limits.transfers().min(self.credit.uplink.room() / cx.columns.length());
         let has_room = self.reserved + self.pending.carried_bytes() < room
-            && !self.credit.uplink.is_strained();
+            && !self.credit.uplink.is_strained()
+            && cx.lane().is_some_and(|lane| cx.batch_store.has_room(lane, cx.limits));
         self.reserved += if has_room { bytes } else { 0 };
         has_room
     }
@@ -112,7 +113,13 @@ impl Flow {
         }
     }
 
-    pub fn advance(&mut self, closed: &Closed<'_>, cx: &Context) {
+    /// A peer that is gone cannot vouch for its last batches, so what it was passed goes again at once.
+    pub fn on_unlinked(&mut self, peer: ValidatorId) {
+        self.pending.take_back(peer);
+        self.carriers.note_full(peer);
+    }
+
+    pub fn advance(&mut self, closed: &Closed<'_>, cx: &mut Context) {
         let (Closed { open, committee, committed, .. }, store) = (*closed, &cx.batch_store);
         let carrier = |(id, is_far)| Carrier { id, is_far, load: store.carried(id) };
         self.carriers.advance(open, closed.carriers(cx).into_iter().map(carrier).collect());
@@ -134,15 +141,44 @@ impl Flow {
             Some(_) => Load { bytes: store.last_block_bytes, work: store.last_block_cost },
             None => self.credit.usual_block(),
         };
-        let longest_wait = oldest.map_or(Duration::ZERO, |since| cx.fx.now.saturating_sub(since));
-        let taken = Taken { at: cx.fx.now, own: settled.taken, all, held, longest_wait, delivered };
+        let at = cx.fx.now;
+        let [longest_wait, unsent_wait] = [oldest, self.pending.unsent_since()]
+            .map(|since| since.map_or(Duration::ZERO, |since| at.saturating_sub(since)));
+        let waiting = committed.and(cx.lane()).map(|_| all + waiting(cx));
+        let has_leftovers = closed.has_leftovers(cx);
+        if let Some(waiting) = waiting {
+            self.credit.note_waiting(at, waiting, has_leftovers || cx.is_backlogged());
+        }
+        let own = settled.taken;
+        let taken = Taken {
+            at,
+            own,
+            all,
+            held,
+            longest_wait,
+            unsent_wait,
+            waiting,
+            has_leftovers,
+            delivered,
+        };
         let place = Place {
             block_time: cx.pacemaker.block,
             lanes: committee.members.len(),
             share: committee.weight_of(cx.lane()).0 as f64 / committee.total_weight().0 as f64,
             copies: cx.lane().map_or(1, |_| cx.columns.length()),
+            // A relay writes far more for its column than any lane may, so a lane's own limit is enough.
+            least_window: match cx.columns.has_relays() && cx.lane().is_some() {
+                true => cx.limits.lane() * cx.columns.length(),
+                false => 0,
+            },
         };
         self.credit.note_block(taken, place);
+        if settled.tally != Tally::default() {
+            cx.fx.event(Event::Paid(settled.tally));
+        }
+        if self.credit.pace().is_some() {
+            cx.fx.event(Event::Overloaded);
+        }
     }
 
     /// Each tick leaves a queue for a moment, so only one that lasts counts.
@@ -150,6 +186,7 @@ impl Flow {
         let lately = cx.fx.now.saturating_sub(overdue_after(cx.pacemaker.block) / 2);
         let (is_backed_up, is_overdue) = queues::observe(lately, committee, cut, cx);
         self.credit.uplink.observe(is_backed_up, is_overdue);
+        self.credit.note_waiting(cx.fx.now, waiting(cx), cx.is_backlogged());
     }
 
     /// The next batch of transfers, which may be empty.
@@ -183,6 +220,17 @@ impl Flow {
     pub fn grant(&self, now: Duration) -> Grant {
         self.credit.grant(now)
     }
+}
+
+fn arrival(cx: &Context) -> Arrival {
+    let is_after_cut = cx.fx.now + cx.lead > cx.pacemaker.due;
+    Arrival { at: cx.fx.now, due: cx.core.height() + u64::from(is_after_cut) }
+}
+
+/// The batches of all lanes that wait for a block, but for those that leaders would leave out.
+fn waiting(cx: &Context) -> Load {
+    let waiting = cx.batch_store.waiting().filter(|it| !cx.health.is_distrusted(it.lane()));
+    waiting.map(|batch| Load::of_batch(batch)).sum()
 }
 
 /// The first transfers of `batch` until they take `room` bytes, and at least one, with its control messages.

@@ -20,6 +20,8 @@ impl Flow {
     /// all, and control messages too.
     pub fn pass(&mut self, next: Tick, cx: &mut Context) {
         let (is_guest, limits) = (cx.lane().is_none(), cx.limits);
+        let is_paced = !is_guest && cx.tuning.paced.unwrap_or(true);
+        self.pending.release(cx.fx.now, self.credit.pace().filter(|_| is_paced));
         let Some(keeps) = self.keeps(next, cx) else { return };
         let portion = keeps / PORTIONS_A_BATCH;
         let most = if is_guest { FOLLOWER_PORTION_BYTES } else { portion.max(1) };
@@ -44,8 +46,10 @@ impl Flow {
                 }
             };
             let is_open = |peer| room_on_link(peer) > 0;
-            let Some((peer, left)) = self.carriers.quietest(quota, is_open) else {
-                if self.carriers.quietest(quota, |_| true).is_some() {
+            // A lane that has fallen silent looks the quietest of all.
+            let has_cut = |peer| cx.batch_store.has_cut(peer, next.cut);
+            let Some((peer, left)) = self.carriers.quietest(quota, is_open, has_cut) else {
+                if self.carriers.quietest(quota, |_| true, has_cut).is_some() {
                     cx.fx.reached(cx.fx.now + PASS_RETRY);
                 }
                 return;

@@ -30,6 +30,9 @@ pub struct Usage {
     /// The number and the bytes of the messages that were sent to peers.
     pub sent: BTreeMap<Kind, (u64, u64)>,
     pub counts: Counts,
+    /// Its clients' payments that missed no block, one, or more, and those that it sent again.
+    pub by_misses: [usize; 3],
+    pub requeued: usize,
 }
 
 #[derive(Debug)]

@@ -243,6 +243,12 @@ impl Node<'_> {
     fn note_event(&mut self, event: &Event) {
         self.trace(format_args!("{event:?}"));
         self.diary.usage.counts.note(event);
+        if let Event::Paid(it) = event {
+            for (misses, sum) in self.diary.usage.by_misses.iter_mut().enumerate() {
+                *sum += it.in_own_lane[misses] + it.passed[misses];
+            }
+            self.diary.usage.requeued += it.expired + it.lost_by_peers + it.declined;
+        }
         if let Event::Decided { height, delay, .. } = *event {
             self.diary.note(height, Moment::Due, self.now.saturating_sub(delay));
             self.diary.note(height, Moment::Decided, self.now);

@@ -1,0 +1,59 @@
+# The cliff
+
+**Problem.** On 150 machines at 12,000 lattice payments a second with a wave down, any small handicap made waits run to 20 s, though the median machine was half idle. In bulks, 16% of the payments were sent again.
+
+## What the timelines showed
+
+These are the runs of dd3b99fd and ffb91da8 in [where the time goes](where-the-time-goes.md).
+
+- **In the good runs, slow blocks make the waits.** We laid evenly spread payments over the real blocks' times, and let none miss a block. That gave a median of 1.02 s where 1.12 was measured, and a p99 no lower than the measured one.
+- **One slow block turned every node's credit down,** from about 4,000 payments to about 170. A single payment that waited 2 s was enough, and the clients' backlog then kept the credit used up.
+  In bulks, the p99 of those seconds was twice their median, and otherwise 1.4 times.
+- **Refusing made the traffic come in bursts.** A commit freed credit at all nodes at once, clients filled it within a round trip, and lanes sent it in one tick. With four ticks, blocks alternated between 67 and about 15 MB for 40 s.
+  Even the median node then waited up to 1.4 s for a draft's batches, also with all 150 up. A block of 59 MB whose batches had come early took 0.47 s.
+- **Nodes that came back were flooded.** Each took 16 MB on trust, and clients sent their backlog there. What all nodes held rose from 23,000 payments to as many as 73,000.
+
+So bursts made blocks slow, slow blocks kept the credit low, and the low credit made the bursts. The chain carried 10,000 to 12,000 a second in that state, and the backlog never drained.
+
+**Wrong guesses.** We had suspected batches that expire, lost passes and clients' resends. Nodes received about as many bytes for each payment in the collapse as outside it, so none of those fed it.
+
+## The design
+
+| Part | Before | Now |
+|---|---|---|
+| An overload begins | When one of the node's own payments has waited 2 s | When batches are late and have come faster than blocks lately took them. Every node sees all lanes' batches, so all agree. Or when a node's own lane does not keep up for 1 s, or a payment has waited 4 s |
+| It ends | When the node's credit is not used up | The same, once the network's is not either. A validator that has synced begins in it |
+| Sending in an overload | At once | At an even pace: the credit in seven eighths of two blocks' time |
+| The rate behind the credit | That of three blocks | It falls by at most an eighth a block. In a jam it is a mean of about eight blocks |
+| While blocks leave batches out | | The credit is a quarter less |
+| A lane's window, with relays | 4 MB for all copies, or twice what it had carried | Its own limit, unless its links have shown a fault. Carriers could not send what they had accepted |
+| A peer's passes go again | A block after they were due | When its link closes, or it has missed a cut and its votes |
+
+Pacing costs a payment nothing. What is admitted after one commit is too late for the next draft anyway, and has a whole block's time until the one after.
+`paced = false` turns it off, to compare.
+
+## Figures
+
+These are simulated by `keyturn-lab predict`, with lattice accounts. Each cell has one run for each seed.
+
+| `power-cut --validators 36 --rate 2200 --mbit-s 150 --seconds 40`, seeds 1 and 2 | The p99, s | Sent again | Blocks a second |
+|---|---|---|---|
+| ffb91da8 | 2.3; 3.2 | 3; 4% | 1.75; 1.62 |
+| New, with no pacing | 1.7; 4.7 | 2; 13% | 1.88; 1.27 |
+| New | 1.7; 2.4 | 2; 6% | 1.82; 1.77 |
+
+With twice what the links carry (`overload --validators 36 --rate 5000 --mbit-s 150 --cores 2`, one seed, an earlier form), the p99 of what nodes held fell from 8.3 to 4.1 s. Pacing raised the rate from 2,476 to 2,752 a second.
+
+## What failed
+
+The figures are the p99 of what nodes held in `overload --validators 6 --rate 11000`, on three seeds. We let the load begin at a third of that rate, which the scenario does not do.
+
+| The rate behind the credit | p99, s |
+|---|---|
+| The highest of three blocks, fading by a sixteenth, and a full credit while batches are left out | 5.2; 3.2; 3.0 |
+| With a quarter less then | 4.3; 2.4; 2.6 |
+| The highest of a running mean | 2.5; 2.9; 2.2 |
+| A running mean alone | 1.9; 2.3; 2.2 |
+
+Each node's share of three blocks swings widely, so the highest figures of all nodes added up to twice the chain's rate. But a mean alone grows slowly: an overload still showed eight blocks after its end.
+So the mean serves only while blocks are late or leave batches out.
