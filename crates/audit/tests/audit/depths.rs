@@ -1,7 +1,7 @@
 use keyturn_audit::Depth::{All, Certificates, Seals, Transfers};
 use keyturn_audit::Options;
 use keyturn_audit::Problem::{Bad, Missing};
-use keyturn_chain::{Amount, Checkpoint, Height};
+use keyturn_chain::{Amount, Checkpoint, Height, Witness, Witnesses};
 
 use crate::support::{Network, verdict};
 
@@ -59,7 +59,11 @@ fn a_report_names_what_was_there_and_was_not_checked() {
 #[test]
 fn only_depth_transfers_finds_what_a_cheating_quorum_signed() {
     let cheats: [fn(&mut keyturn_chain::Body); 2] = [
-        |body| body.transfers[0].0.signatures.0[0] ^= 1,
+        |body| {
+            let Witnesses::Kept(kept) = &mut body.witnesses else { panic!("they are not kept") };
+            let Witness::Single(signatures) = &mut kept[0] else { panic!("it is no single one") };
+            signatures.0[0] ^= 1;
+        },
         |body| body.postings[0].balance = Amount(1_000_000),
     ];
     for cheat in cheats {

@@ -11,6 +11,7 @@ use keyturn_chain::{
 };
 use keyturn_crypto::{Hash, ProtocolVersion, Scheme, SecretKey, Signer};
 use keyturn_ledger::{Batch, Bundle, PreVerified, State, allocation};
+use keyturn_storage::{MemoryLog, ReferenceLog};
 use keyturn_store::Preamble;
 use tempfile::{TempDir, tempdir};
 
@@ -32,6 +33,7 @@ pub struct Network {
     pub blocks: Vec<Block>,
     /// That of genesis, and of every seventh block.
     pub snapshots: Vec<(Height, Vec<Vec<u8>>)>,
+    log: MemoryLog,
 }
 
 impl Network {
@@ -45,10 +47,10 @@ impl Network {
     }
 
     pub fn paying(blocks: u64, amount: u8, change: impl Fn(Height, &mut Body)) -> Self {
-        Self::of((ProtocolVersion::FIRST, u64::MAX), blocks, amount, change)
+        Self::of((ProtocolVersion::usual(), u64::MAX), blocks, amount, change)
     }
 
-    /// A network of version 5 whose quorum looks nothing up, and whose references repeat after `period` blocks.
+    /// A network whose quorum looks nothing up, and whose references repeat after `period` blocks.
     pub fn forgetting_after(period: u64, blocks: u64) -> Self {
         Self::of((ProtocolVersion::usual(), period), blocks, 1, |_, _| ())
     }
@@ -69,6 +71,7 @@ impl Network {
         let (network, mut state) = (genesis.hash(), State::genesis(&genesis, accounts).unwrap());
         let mut snapshots = vec![(Height::GENESIS, state.freeze().into_parts().collect())];
         let mut history = History::new(genesis.epochs(), network);
+        let log = MemoryLog::default();
         let block = |height: Height| {
             let reference = Reference(u128::from(height.0 % period).to_le_bytes());
             let action = Action::Pay { receiver, amount: Amount(amount.into()) };
@@ -84,6 +87,7 @@ impl Network {
             change(height, &mut body);
             let header =
                 Header { contents: body.contents().hash(), ..execution.header(history.cursor()) };
+            log.append(log.size(), &execution.logged).unwrap();
             state.apply(execution);
             if height.0.is_multiple_of(7) {
                 snapshots.push((height, state.freeze().into_parts().collect()));
@@ -98,7 +102,7 @@ impl Network {
             Block { header, body, certificate }
         };
         let blocks = (1..=blocks).map(Height).map(block).collect();
-        Self { genesis, blocks, snapshots }
+        Self { genesis, blocks, snapshots, log }
     }
 
     pub fn block(&mut self, height: usize) -> &mut Block {
@@ -133,7 +137,8 @@ impl Network {
             let header = self.blocks.iter().map(|it| &it.header).find(|it| it.height == height);
             let block = Checkpoint { height, hash: header.map_or(archive.network(), Header::hash) };
             let supply = checked(|key| Ok(parts.get(key as usize).map(encode)));
-            assert!(archive.copy_snapshot(block, (supply, None), &mut |_, _| Ok(())).unwrap());
+            let parts = (supply, Some(&self.log as _));
+            assert!(archive.copy_snapshot(block, parts, &mut |_, _| Ok(())).unwrap());
         }
         for (run, blocks) in self.runs() {
             let (from, last) = (blocks[0].header.height.0, RunId::of(archive.epochs(), &run).last);

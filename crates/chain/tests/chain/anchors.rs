@@ -1,8 +1,8 @@
 //! Verifiers that start at an anchor or a checkpoint, and handovers as differences.
 
 use keyturn_chain::{
-    Checkpoint, Committee, Distrust, Handover, Header, Height, Member, Rejection, Roster, Support,
-    Trust, TrustAnchor, ValidatorId, encode,
+    Checkpoint, Distrust, Handover, Header, Height, Member, Rejection, Roster, Support, Trust,
+    TrustAnchor, ValidatorId, encode,
 };
 use keyturn_crypto::Suite;
 
@@ -143,7 +143,7 @@ fn a_difference_holds_only_what_changes_and_gives_the_same_handover() {
     roster.members[2].keys = signer(20, Suite::HYBRID).keys();
     let left = roster.members.remove(4);
     roster.members.push(Member { id: ValidatorId(8), ..left });
-    let handover = Handover { committee: Committee::new(roster), ..world.handovers[1].clone() };
+    let handover = Handover { committee: old.with_roster(roster), ..world.handovers[1].clone() };
     let diff = handover.diff(old);
     let changed: Vec<_> = diff.changed.members.iter().map(|member| member.id.0).collect();
     assert_eq!((changed, &diff.removed[..]), (vec![2, 8], &[ValidatorId(4)][..]));
@@ -151,6 +151,7 @@ fn a_difference_holds_only_what_changes_and_gives_the_same_handover() {
     assert_eq!(diff.apply(old), handover);
 
     let mut wrong = world.handovers[1].diff(old);
-    wrong.changed = Committee::new(Roster { members: Vec::new(), ..Roster::clone(&wrong.changed) });
+    wrong.changed =
+        wrong.changed.with_roster(Roster { members: Vec::new(), ..Roster::clone(&wrong.changed) });
     assert!(world.schedule(1).hand_over(&wrong.apply(old)).is_err());
 }

@@ -1,8 +1,8 @@
 //! What a verifier checks of a committee, even one that every old member has sealed.
 
 use keyturn_chain::{
-    Committee, Era, Genesis, Handover, Header, Height, Member, Rejection, Roster, Schedule,
-    ValidatorId, Weight, check_ratchet,
+    Era, Genesis, Handover, Header, Height, Member, Rejection, Roster, Schedule, ValidatorId,
+    Weight, check_ratchet,
 };
 use keyturn_crypto::{Keys, ProtocolVersion, Suite};
 
@@ -10,7 +10,7 @@ use crate::world::{SUITES, World, genesis, signer, successor};
 
 /// Has the committee of `height` seal `roster` there, and gives the schedule that follows.
 fn hand_over(world: &World, height: u64, roster: Roster) -> Result<Schedule, Rejection> {
-    let committee = Committee::new(roster);
+    let committee = world.committee(height).with_roster(roster);
     let header = Header { next_committee: committee.hash(), ..world.header(height).clone() };
     let seal = world.signing(&header).by(0..6);
     let mut schedule = world.schedule(world.committee(height).number as usize);
@@ -99,7 +99,10 @@ fn a_handover_is_not_skipped_repeated_or_given_another_committee() {
     assert!(world.schedule(1).hand_over(&world.handovers[0]).is_err());
     let mut roster = Roster::clone(world.committee(10));
     roster.members[0].weight = Weight(100);
-    let swapped = Handover { committee: Committee::new(roster), ..world.handovers[0].clone() };
+    let swapped = Handover {
+        committee: world.committee(10).with_roster(roster),
+        ..world.handovers[0].clone()
+    };
     assert!(matches!(world.schedule(0).hand_over(&swapped), Err(Rejection::Handover(_))));
 }
 

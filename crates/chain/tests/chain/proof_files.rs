@@ -1,8 +1,8 @@
 //! Proof files that start at a checkpoint's committee, and not at genesis.
 
 use keyturn_chain::{
-    Ballot, Checkpoint, Committee, Distrust, Handover, Header, ProofFile, Rejection, Roster,
-    Statement, Subject, Support, Trust, Weight,
+    Ballot, Checkpoint, Distrust, Handover, Header, ProofFile, Rejection, Roster, Statement,
+    Subject, Support, Trust, Weight,
 };
 
 use crate::world::{Signing, World, successor};
@@ -53,7 +53,7 @@ fn a_short_proof_cannot_bring_a_committee_of_its_own() {
     let world = World::new(&[1; 4]);
     let mut roster = Roster::clone(world.committee(23));
     roster.members[0].weight = Weight(100);
-    let committee = Committee::new(roster);
+    let committee = world.committee(23).with_roster(roster);
     let hash = committee.hash();
     let header = Header { committee: hash, next_committee: hash, ..world.header(23).clone() };
     let signing = Signing { committee: hash, ..world.signing(&header) };
@@ -66,7 +66,7 @@ fn a_short_proof_cannot_bring_a_committee_of_its_own() {
 fn the_handovers_after_the_checkpoint_s_committee_are_all_verified() {
     let world = World::new(&[1; 4]);
     let old = world.committee(23);
-    let committee = Committee::new(successor(old, old.suite));
+    let committee = old.with_roster(successor(old, old.suite));
     let (hash, last) = (committee.hash(), committee.first_height.back(1));
     let header = Header { height: last, next_committee: hash, ..world.header(23).clone() };
     let sealing = world.signing(&header);

@@ -30,11 +30,7 @@ pub fn genesis(name: &str, weights: &[u64]) -> Genesis {
     };
     let accounts = Allocation { count: 0, supply: Amount(0), root: Hash::default() };
     let founders = (0..).zip(weights).map(founder).collect();
-    Genesis {
-        epoch_blocks: EPOCHS.0,
-        version: keyturn_crypto::ProtocolVersion::FIRST,
-        ..Genesis::new(name.to_owned(), 0, founders, accounts)
-    }
+    Genesis { epoch_blocks: EPOCHS.0, ..Genesis::new(name.to_owned(), 0, founders, accounts) }
 }
 
 /// The committee after `old`, with every member keyed for `suite`.
@@ -49,7 +45,7 @@ impl World {
         let genesis = genesis("world", weights);
         let mut committees = vec![genesis.committee()];
         for (era, &suite) in SUITES[1..].iter().enumerate() {
-            committees.push(Committee::new(successor(&committees[era], suite)));
+            committees.push(committees[era].with_roster(successor(&committees[era], suite)));
         }
         let mut history = History::new(EPOCHS, genesis.hash());
         let mut world = Self { genesis, committees, handovers: Vec::new(), headers: Vec::new() };

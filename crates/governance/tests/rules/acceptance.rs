@@ -12,12 +12,10 @@ use keyturn_crypto::{Keys, ProtocolVersion, Suite};
 
 use crate::chain::{Chain, ED25519, HYBRID, ML_DSA_65};
 
-/// Ten validators of version 5, with epochs of so many blocks.
+/// Ten validators, with epochs of so many blocks.
 fn chain(epoch_blocks: u64) -> Chain {
     let validators = Vec::from_iter((0..10).map(|operator| (operator, 10)));
-    let mut chain = Chain::with_epochs(&validators, Epochs(epoch_blocks));
-    chain.enact(Change::Version(ProtocolVersion::V5));
-    chain
+    Chain::with_epochs(&validators, Epochs(epoch_blocks))
 }
 
 impl Chain {
@@ -219,8 +217,9 @@ fn a_thief_cannot_decline_or_cancel_away_the_replacement_whose_acceptance_takes_
 }
 
 #[test]
-fn a_replacement_whose_quorum_needs_the_stolen_keys_waits_for_one_more_approval() {
-    let mut chain = chain(10);
+fn in_version_5_a_replacement_whose_quorum_needs_the_stolen_keys_waits_for_one_more_approval() {
+    let validators = Vec::from_iter((0..10).map(|operator| (operator, 10)));
+    let mut chain = Chain::starting(ProtocolVersion::V5, &validators, Epochs(10));
     let (victim, signer) = (ValidatorId(3), chain.new_signer());
     chain.nodes[3].keyring.0 = signer.secrets().to_vec();
     let change = Change::Keys(Replacement::sign(&chain.genesis.hash(), victim, &signer));

@@ -16,7 +16,7 @@ fn change(close: bool, add: impl IntoIterator<Item = u16>, remove: &[u16]) -> Ch
 }
 
 fn of_version(version: ProtocolVersion) -> Chain {
-    let mut chain = Chain::new(4);
+    let mut chain = Chain::of_version_1(4);
     chain.enact(Change::Version(version));
     chain
 }

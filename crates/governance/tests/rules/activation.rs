@@ -1,12 +1,12 @@
 //! Readiness, lock-in, postponement and activation.
 
 use keyturn_chain::control::view::{Ending, Stage};
-use keyturn_chain::control::{Change, Proposal, Refusal, Request, Ruling, Share};
+use keyturn_chain::control::{Change, Control, Proposal, Refusal, Request, Ruling, Share};
 use keyturn_chain::{Epochs, Height, Round, ValidatorId, Weight};
 use keyturn_crypto::{ProtocolVersion, Signer, Suite};
 use keyturn_governance::Governance;
 
-use crate::chain::*;
+use crate::chain::{VERSION_7, *};
 
 fn at(chain: &Chain, change: Change, height: u64) -> Proposal {
     Proposal { activation: Height(height), ..chain.terms(change) }
@@ -136,9 +136,9 @@ fn a_rotated_key_that_is_lost_late_in_the_epoch_of_reports_leaves_the_old_one_in
 #[test]
 fn a_build_that_is_rolled_back_late_in_the_epoch_of_reports_postpones_its_version() {
     let mut chain = with_long_epochs();
-    chain.pass(at(&chain, VERSION_3, 400));
+    chain.pass(at(&chain, VERSION_7, 400));
     chain.run_until(259);
-    chain.nodes[2..].iter_mut().for_each(|node| node.newest = ProtocolVersion::FIRST);
+    chain.nodes[2..].iter_mut().for_each(|node| node.newest = ProtocolVersion::V6);
     chain.run_until(400);
     assert_eq!(chain.pending().state, Stage::Postponed);
 }
@@ -208,7 +208,9 @@ fn each_of_150_nodes_reports_once_and_no_block_takes_them_all() {
     chain.register(0..150, ML_DSA_65);
     chain.pass(Proposal { min_ready: Share::ALL, ..at(&chain, HYBRID, 20) });
     chain.run_until(20);
-    let reports: Vec<_> = chain.bodies[3..].iter().map(Vec::len).collect();
+    let is_report = |(it, _): &&(Control, _)| matches!(it.request, Request::Ready(_));
+    let reports =
+        Vec::from_iter(chain.bodies.iter().map(|body| body.iter().filter(is_report).count()));
     assert_eq!((reports.iter().sum::<usize>(), chain.suite()), (150, Suite::HYBRID));
     assert!(reports.iter().all(|&count| count < 75), "{reports:?}");
 }
@@ -236,7 +238,7 @@ fn a_key_registered_before_at_or_after_the_cut_off_gives_every_node_one_committe
 
 #[test]
 fn trap_a_scheme_that_the_binary_knows_is_refused_like_an_unknown_one_until_its_version() {
-    let mut chain = Chain::new(4);
+    let mut chain = Chain::of_version_1(4);
     let known = chain.author(0).register(&chain.new_key(ML_DSA_87));
     let Request::Register(mut unknown) = known.request.clone() else { panic!() };
     unknown.key.scheme.0 = 200;
@@ -254,13 +256,13 @@ fn trap_a_scheme_that_the_binary_knows_is_refused_like_an_unknown_one_until_its_
 
 #[test]
 fn a_binary_that_lacks_a_version_learns_of_it_once_a_third_approve_and_never_reports_ready() {
-    let (mut chain, second) = (Chain::new(10), ProtocolVersion(2));
-    chain.nodes[6..].iter_mut().for_each(|node| node.newest = ProtocolVersion::FIRST);
-    let id = chain.propose(0, at(&chain, Change::Version(second), 20)).unwrap();
+    let (mut chain, next) = (Chain::new(10), ProtocolVersion::V7);
+    chain.nodes[6..].iter_mut().for_each(|node| node.newest = ProtocolVersion::V6);
+    let id = chain.propose(0, at(&chain, Change::Version(next), 20)).unwrap();
     chain.all(1..3, Request::Approve(id));
     assert_eq!(chain.governance.proposed_version(), None);
     chain.all([3], Request::Approve(id));
-    assert_eq!(chain.governance.proposed_version(), Some((second, Height(20))));
+    assert_eq!(chain.governance.proposed_version(), Some((next, Height(20))));
     chain.all([3], Request::Cancel(id));
     assert_eq!(chain.governance.proposed_version(), None);
     chain.all(0..10, Request::Approve(id));
@@ -268,14 +270,14 @@ fn a_binary_that_lacks_a_version_learns_of_it_once_a_third_approve_and_never_rep
     let waited_for: Vec<_> = chain.pending().not_ready.iter().map(|late| late.validator).collect();
     assert_eq!(waited_for, [6, 7, 8, 9].map(ValidatorId));
 
-    chain.nodes[6].newest = second;
+    chain.nodes[6].newest = next;
     chain.run_until(30);
-    assert_eq!(chain.governance.committee().version, second);
+    assert_eq!(chain.governance.committee().version, next);
 }
 
 #[test]
 fn a_network_goes_from_the_first_version_straight_to_the_third() {
-    let mut chain = Chain::new(4);
+    let mut chain = Chain::of_version_1(4);
     chain.enact(Change::Version(ProtocolVersion::V3));
     assert_eq!(chain.schedule.newest().version, ProtocolVersion::V3);
     chain.register(0..4, ML_DSA_87);
@@ -285,7 +287,6 @@ fn a_network_goes_from_the_first_version_straight_to_the_third() {
 fn five_eras_lead_from_ed25519_to_ml_dsa_87() {
     let mut chain = Chain::hybrid(10);
     chain.enact(LATTICE);
-    chain.enact(Change::Version(ProtocolVersion(2)));
     chain.register(0..10, ML_DSA_87);
     chain.enact(Change::Suite(Suite::new([ML_DSA_65, ML_DSA_87]).unwrap()));
     assert_eq!(chain.refusal(LATTICE), Some(Refusal::RatchetStrength));
@@ -297,12 +298,12 @@ fn five_eras_lead_from_ed25519_to_ml_dsa_87() {
 fn a_report_for_a_rotation_does_not_renew_one_for_a_proposal() {
     let mut chain = Chain::new(2);
     chain.nodes[1].up = false;
-    chain.pass(at(&chain, Change::Version(ProtocolVersion(2)), 20));
+    chain.pass(at(&chain, VERSION_7, 20));
     chain.run_until(15);
-    chain.nodes[0].newest = ProtocolVersion::FIRST;
+    chain.nodes[0].newest = ProtocolVersion::V6;
     chain.nodes[1].up = true;
     chain.register(0..1, ED25519);
     chain.run_until(30);
     let committee = chain.governance.committee();
-    assert_eq!((committee.number, committee.version), (1, ProtocolVersion::FIRST));
+    assert_eq!((committee.number, committee.version), (1, ProtocolVersion::V6));
 }

@@ -2,7 +2,7 @@
 
 use keyturn_chain::control::{AccountStatus, Change, Parameter, Refusal};
 use keyturn_chain::{AccountId, AccountKind, AssetId, AssetTerms, NewAsset};
-use keyturn_crypto::{Keys, ProtocolVersion, Scheme, SecretKey, Signer};
+use keyturn_crypto::{Keys, Scheme, SecretKey, Signer};
 
 use crate::chain::Chain;
 
@@ -31,13 +31,7 @@ fn a_code_and_its_decimals_are_for_good_and_only_an_issuer_can_be_replaced() {
     let keys = Signer::new([SecretKey::from_seed(Scheme::ED25519, &[9; 32])]).unwrap().keys();
     let mut chain = Chain::new(4);
     let closed = Change::Parameters(vec![Parameter::ClassicalAccounts(AccountStatus::Closed)]);
-    for change in [
-        Change::Version(ProtocolVersion::V5),
-        add("USD", 2, &keys),
-        name("USD", 2, 7),
-        name("EUR", 2, 1),
-        closed,
-    ] {
+    for change in [add("USD", 2, &keys), name("USD", 2, 7), name("EUR", 2, 1), closed] {
         enact(&mut chain, change);
     }
     let terms =
@@ -59,7 +53,6 @@ fn a_code_and_its_decimals_are_for_good_and_only_an_issuer_can_be_replaced() {
 #[test]
 fn approvers_are_told_whose_money_gets_an_issuer_and_whom_that_replaces() {
     let mut chain = Chain::new(4);
-    enact(&mut chain, Change::Version(ProtocolVersion::V5));
     let replaced = format!("the issuer of EUR is {}", AccountId([1; 32]));
     for (issuer, words) in [(1, "the network's first asset has no issuer"), (2, &replaced)] {
         let id = chain.pass(chain.terms(name("EUR", 2, issuer)));

@@ -23,6 +23,7 @@ pub const ML_DSA_87: Scheme = Scheme(3);
 pub const HYBRID: Change = Change::Suite(Suite::HYBRID);
 pub const LATTICE: Change = Change::Suite(Suite::LATTICE);
 pub const VERSION_3: Change = Change::Version(ProtocolVersion::V3);
+pub const VERSION_7: Change = Change::Version(ProtocolVersion::V7);
 pub const CLASSICAL: Change = Change::Suite(Suite::CLASSICAL);
 
 pub struct Node {
@@ -69,17 +70,23 @@ impl Chain {
     }
 
     pub fn with_epochs(validators: &[(usize, u64)], epochs: Epochs) -> Self {
+        Self::starting(ProtocolVersion::usual(), validators, epochs)
+    }
+
+    /// Like [`Self::new`], for the verdicts on the blocks of earlier versions.
+    pub fn of_version_1(validators: usize) -> Self {
+        let validators = Vec::from_iter((0..validators).map(|operator| (operator, 10)));
+        Self::starting(ProtocolVersion::FIRST, &validators, EPOCHS)
+    }
+
+    pub fn starting(version: ProtocolVersion, validators: &[(usize, u64)], epochs: Epochs) -> Self {
         let keys: Vec<_> = (0..validators.len()).map(|number| secret(ED25519, number)).collect();
         let founders = validators.iter().zip(&keys).map(|((operator, weight), key)| {
             Founder::sign("test", format!("op{operator}"), Weight(*weight), &key.clone().into())
         });
         let accounts = Allocation { count: 0, supply: Amount(0), root: Hash::default() };
         let genesis = Genesis::new("test".to_owned(), 0, founders.collect(), accounts);
-        let genesis = Genesis {
-            epoch_blocks: epochs.0,
-            version: keyturn_crypto::ProtocolVersion::FIRST,
-            ..genesis
-        };
+        let genesis = Genesis { epoch_blocks: epochs.0, version, ..genesis };
         Self {
             governance: Governance::new(&genesis),
             schedule: Schedule::new(&genesis).unwrap(),
@@ -93,15 +100,22 @@ impl Chain {
 
     /// Ten validators in the hybrid era, of which the first `registered` have lattice keys.
     pub fn hybrid(registered: u32) -> Self {
-        let mut chain = Self::new(10);
-        chain.register(0..registered, ML_DSA_65);
-        chain.enact(HYBRID);
-        chain
+        Self::new(10).into_hybrid(registered)
+    }
+
+    pub fn hybrid_of_version_1(registered: u32) -> Self {
+        Self::of_version_1(10).into_hybrid(registered)
+    }
+
+    fn into_hybrid(mut self, registered: u32) -> Self {
+        self.register(0..registered, ML_DSA_65);
+        self.enact(HYBRID);
+        self
     }
 
     /// Ten validators in the classical era, just after the activation of protocol version 3.
     pub fn of_version_3() -> Self {
-        let mut chain = Self::new(10);
+        let mut chain = Self::of_version_1(10);
         chain.enact(VERSION_3);
         chain
     }

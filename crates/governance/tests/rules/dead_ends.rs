@@ -3,13 +3,15 @@
 use keyturn_chain::ValidatorId;
 use keyturn_chain::control::view::Ending;
 use keyturn_chain::control::{Change, Membership, Request};
+use keyturn_crypto::ProtocolVersion;
 
-use crate::chain::*;
+use crate::chain::{EPOCHS, *};
 
 #[test]
 fn a_dead_end_that_another_build_has_proposed_is_named_and_keeps_its_verdict() {
     for (weight, is_dead_end) in [(1, true), (2, false)] {
-        let mut chain = Chain::of(&[0, 1, 2, 3].map(|operator| (operator, weight)));
+        let mut chain =
+            Chain::starting(ProtocolVersion::FIRST, &[0, 1, 2, 3].map(|it| (it, weight)), EPOCHS);
         let removal = Membership { remove: vec![ValidatorId(3)], ..Membership::default() };
         let id = chain.propose(0, chain.terms(Change::Members(removal))).unwrap();
         assert_eq!(chain.view().open[0].dead_end.is_some(), is_dead_end);

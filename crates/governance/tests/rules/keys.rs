@@ -120,7 +120,7 @@ fn a_classical_key_alone_cannot_replace_a_registered_lattice_key() {
 
 #[test]
 fn a_dropped_scheme_s_keys_authorize_nothing_and_adding_it_back_takes_new_ones() {
-    let mut chain = Chain::hybrid(7);
+    let mut chain = Chain::hybrid_of_version_1(7);
     let (laggard, old) = (chain.author(9), chain.nodes[0].keyring.0[0].clone());
     let unused = chain.new_key(ED25519);
     chain.send(&chain.author(1).register(&unused));
@@ -164,7 +164,7 @@ fn replacing_stolen_keys_also_discards_what_the_thief_registered() {
 
 #[test]
 fn a_replacement_may_keep_the_half_that_was_not_lost_but_takes_no_other_used_key() {
-    let mut chain = Chain::hybrid(10);
+    let mut chain = Chain::hybrid_of_version_1(10);
     let fresh = chain.new_key(ML_DSA_65);
     let with_half_of = |chain: &Chain, owner: usize, named| {
         let signer = Signer::new([chain.nodes[owner].keyring.0[0].clone(), fresh.clone()]).unwrap();

@@ -84,7 +84,7 @@ fn the_window_ends_with_a_handover_even_if_nobody_is_late() {
 
 #[test]
 fn on_a_hybrid_network_the_window_runs_from_version_3s_activation() {
-    let mut chain = Chain::hybrid(8);
+    let mut chain = Chain::hybrid_of_version_1(8);
     chain.run_for(300);
     chain.enact(VERSION_3);
     let (first, until) = (chain.governance.committee().clone(), chain.height() + 240);
@@ -172,7 +172,7 @@ fn a_grant_does_not_replace_keys_that_a_validator_has() {
 
 #[test]
 fn a_blank_key_from_before_version_3_does_not_spoil_the_committee_that_activates_it() {
-    let mut roster = Roster::clone(Chain::hybrid(10).governance.committee());
+    let mut roster = Roster::clone(Chain::hybrid_of_version_1(10).governance.committee());
     let classical = roster.members[9].keys.get(ED25519).unwrap().clone();
     let blank = PublicKey { scheme: ML_DSA_65, bytes: vec![0; 1952] };
     roster.members[9].keys = Keys::new([classical, blank]).unwrap();
@@ -245,7 +245,7 @@ fn a_step_is_known_to_erase_a_claim_just_when_it_would() {
 #[test]
 #[should_panic(expected = "the forger has the seat")]
 fn only_from_version_3_a_forger_of_ed25519_cannot_take_a_laggards_seat() {
-    let mut chain = Chain::hybrid(9);
+    let mut chain = Chain::hybrid_of_version_1(9);
     chain.run_for(300);
     assert!(!chain.keyed().contains(&9));
     let forged = late_registration(&mut chain, 9);

@@ -5,9 +5,10 @@ use keyturn_chain::control::{
     Applicant, Author, Change, Dropped, Membership, Proposal, Refusal, Request, Share,
 };
 use keyturn_chain::{ValidatorId, Weight, encode};
+use keyturn_crypto::ProtocolVersion;
 use keyturn_governance::Governance;
 
-use crate::chain::*;
+use crate::chain::{EPOCHS, *};
 
 fn members(add: &[Applicant], remove: &[u32], reweigh: &[(u32, u64)]) -> Change {
     Change::Members(Membership {
@@ -123,7 +124,8 @@ fn weights_change_after_ed25519_is_dropped_while_some_lack_lattice_keys() {
 
 #[test]
 fn a_manifest_has_room_for_the_longest_proposal_of_every_member() {
-    let mut chain = Chain::of(&[(0, 1000), (1, 1000)]);
+    // Later versions take fewer applicants.
+    let mut chain = Chain::starting(ProtocolVersion::FIRST, &[(0, 1000), (1, 1000)], EPOCHS);
     let applicants: Vec<_> = (0..500).map(|_| chain.applicant(1)).collect();
     let before = encode(&chain.governance).len();
     chain.propose(0, chain.terms(members(&applicants, &[], &[]))).unwrap();

@@ -2,10 +2,11 @@
 
 use keyturn_chain::control::{Author, Change, Control, Dropped, ProposalId, Request, Ruling};
 use keyturn_chain::{Height, Round, ValidatorId, decode, encode};
-use keyturn_crypto::{ProtocolVersion, Suite};
+use keyturn_crypto::ProtocolVersion;
+use keyturn_crypto::Suite;
 use keyturn_governance::Governance;
 
-use crate::chain::*;
+use crate::chain::{VERSION_7, *};
 
 const APPROVAL: Request = Request::Approve(ProposalId([1; 32]));
 
@@ -67,8 +68,12 @@ fn every_validator_has_an_equal_claim_on_a_block_that_forgeries_do_not_use_up() 
 
 #[test]
 fn no_byte_of_a_snapshot_can_change_without_changing_the_digest() {
-    let mut chain = Chain::new(4);
-    chain.enact(Change::Version(ProtocolVersion(2)));
+    alter_each_byte(Chain::of_version_1(4), Change::Version(ProtocolVersion(2)));
+    alter_each_byte(Chain::new(4), VERSION_7);
+}
+
+fn alter_each_byte(mut chain: Chain, raise: Change) {
+    chain.enact(raise);
     chain.register(0..1, ED25519);
     chain.pass(chain.terms(HYBRID));
     chain.propose(1, chain.terms(HYBRID)).unwrap();
@@ -76,7 +81,8 @@ fn no_byte_of_a_snapshot_can_change_without_changing_the_digest() {
     chain.register(1..2, ED25519);
     chain.run_until(45);
     chain.governance.run(Round(1), []);
-    assert_ne!(chain.governance.upcoming(), chain.governance.committee());
+    let governance = &chain.governance;
+    assert_ne!(governance.candidate().unwrap_or(governance.upcoming()), governance.committee());
 
     let (bytes, digest) = (encode(&chain.governance), chain.governance.digest());
     for index in 0..bytes.len() {

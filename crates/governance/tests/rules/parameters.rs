@@ -15,7 +15,7 @@ fn set(parameter: Parameter) -> Change {
 
 #[test]
 fn what_version_3_brings_is_dropped_until_it_is_in_force() {
-    let mut chain = Chain::new(4);
+    let mut chain = Chain::of_version_1(4);
     let version = chain.terms(VERSION_3);
     let activation = version.activation.0;
     chain.pass(version);
@@ -85,7 +85,6 @@ fn the_block_at_most_doubles_or_halves_and_stays_in_range() {
 #[test]
 fn a_full_block_still_takes_every_validators_first_message() {
     let mut chain = Chain::new(20);
-    chain.enact(VERSION_3);
     let four = |id| {
         let author = chain.author(id);
         let numbered = move |n| Author { sequence: author.sequence + n, ..author.clone() };

@@ -5,9 +5,9 @@ use keyturn_chain::control::{Change, Proposal, ProposalId, Refusal, Request, Rul
 use keyturn_chain::{Height, ValidatorId, Weight};
 use keyturn_crypto::{ProtocolVersion, Suite};
 
-use crate::chain::*;
+use crate::chain::{VERSION_3, *};
 
-const UPGRADE: Change = Change::Version(ProtocolVersion(2));
+const UPGRADE: Change = Change::Version(ProtocolVersion::V7);
 
 #[test]
 fn the_ratchet_refuses_a_jump_and_every_step_down() {
@@ -61,8 +61,8 @@ fn approval_and_cancellation_each_take_more_than_two_thirds() {
 
 #[test]
 fn nothing_undoes_a_lock_in_and_approving_what_is_active_is_harmless() {
-    let mut chain = Chain::new(4);
-    let id = chain.pass(Proposal::new(UPGRADE, Height(20), EPOCHS));
+    let mut chain = Chain::of_version_1(4);
+    let id = chain.pass(Proposal::new(VERSION_3, Height(20), EPOCHS));
     chain.run_until(15);
     assert_eq!(chain.all(0..4, Request::Cancel(id)), Ruling::Refused(Refusal::LockedIn));
     assert_eq!(chain.propose(1, chain.terms(HYBRID)), Err(Refusal::LockedIn));

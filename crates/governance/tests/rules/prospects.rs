@@ -32,7 +32,7 @@ fn a_proposal_lapses_at_the_height_that_was_foretold() {
 fn a_proposal_that_waits_behind_a_stuck_one_shows_where_it_lapses() {
     let mut chain = Chain::new(4);
     chain.pass(chain.terms(HYBRID));
-    let change = Change::Version(ProtocolVersion::V5);
+    let change = Change::Version(ProtocolVersion::V7);
     let id = chain.propose(1, Proposal { deadline: Height(40), ..chain.terms(change) }).unwrap();
     assert!(chain.view().live(id).unwrap().voided_by.is_some());
     assert_eq!(prospect(&chain, id).lapses_at, Some(Height(35)));
@@ -42,7 +42,7 @@ fn a_proposal_that_waits_behind_a_stuck_one_shows_where_it_lapses() {
 
 #[test]
 fn a_last_candidate_can_still_lapse_but_no_final_proposal_can() {
-    let mut chain = Chain::new(4);
+    let mut chain = Chain::of_version_1(4);
     let changes =
         [Change::Version(ProtocolVersion::V5), Change::Parameters(vec![Parameter::MaxAccounts(5)])];
     for (change, at, lapses_at) in [(&changes[0], 20, None), (&changes[1], 40, Some(Height(39)))] {
@@ -79,7 +79,7 @@ fn nobody_is_awaited_or_chased_who_has_done_all_that_it_can() {
     chain.run_until(30);
     assert_eq!(chain.keyed().len(), 9);
 
-    let id = chain.propose(0, chain.terms(Change::Version(ProtocolVersion::V3))).unwrap();
+    let id = chain.propose(0, chain.terms(Change::Version(ProtocolVersion::V7))).unwrap();
     chain.all(1..6, Request::Cancel(id));
     assert_eq!(prospect(&chain, id).awaited, [6, 7, 8].map(ValidatorId));
 }

@@ -74,7 +74,7 @@ fn lose_coming_keys(chain: &mut Chain, random: &mut StdRng) {
 fn no_run_of_requests_schedules_a_committee_whose_nodes_cannot_form_a_quorum() {
     let mut activations = 0;
     for seed in 0..24 {
-        let (mut chain, mut random) = (Chain::new(7), StdRng::seed_from_u64(seed));
+        let (mut chain, mut random) = (Chain::of_version_1(7), StdRng::seed_from_u64(seed));
         if seed >= 16 {
             chain.enact(Change::Version(ProtocolVersion::V6));
         } else if seed >= 8 {

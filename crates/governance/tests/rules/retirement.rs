@@ -1,7 +1,7 @@
 //! Retiring a scheme.
 
 use keyturn_chain::control::{AccountStatus, Change, Dropped, Parameter, Refusal, Ruling};
-use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
+use keyturn_crypto::{Scheme, Suite};
 
 use crate::chain::*;
 
@@ -16,7 +16,7 @@ fn freeze(scheme: Scheme) -> Change {
 fn lattice() -> Chain {
     let mut chain = Chain::new(4);
     chain.register(0..4, ML_DSA_65);
-    for change in [HYBRID, LATTICE, Change::Version(ProtocolVersion::V5)] {
+    for change in [HYBRID, LATTICE] {
         chain.enact(change);
     }
     chain
@@ -54,7 +54,6 @@ fn the_only_way_out_is_to_add_a_scheme_then_to_retire_the_old_one_and_then_to_dr
 #[test]
 fn a_classical_network_keeps_a_scheme_that_it_can_vote_with() {
     let mut chain = Chain::new(4);
-    chain.enact(Change::Version(ProtocolVersion::V5));
     assert_eq!(chain.refusal(retire([Scheme(200)])), Some(Refusal::OutsideVersion));
     assert_eq!(
         chain.refusal(retire([ML_DSA_65, ML_DSA_87, Scheme::SLH_DSA_128F])),

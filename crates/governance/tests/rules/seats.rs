@@ -13,12 +13,6 @@ fn id(number: u8) -> SeatId {
     SeatId([number; 16])
 }
 
-fn of_version_5() -> Chain {
-    let mut chain = Chain::new(4);
-    chain.enact(Change::Version(ProtocolVersion::V5));
-    chain
-}
-
 /// A claim to the seat of [`CLAIMANT`], with the keys of the validator `by`.
 fn claim(chain: &Chain, by: u32, previous: Option<u8>, new: u8) -> Control {
     let word = Word::Seat { previous: previous.map(id), new: id(new) };
@@ -29,7 +23,7 @@ fn claim(chain: &Chain, by: u32, previous: Option<u8>, new: u8) -> Control {
 
 #[test]
 fn a_claim_applies_once_and_only_over_the_id_that_it_names() {
-    let mut chain = of_version_5();
+    let mut chain = Chain::new(4);
     let (first, sequence) = (claim(&chain, 0, None, 1), chain.governance.sequence(CLAIMANT));
     let rulings = chain.block(&[first.clone(), claim(&chain, 0, Some(1), 2)]);
     assert!(rulings[0].is_some() && rulings[1].is_none(), "a block moves a seat only once");
@@ -48,11 +42,11 @@ fn a_claim_applies_once_and_only_over_the_id_that_it_names() {
 
 #[test]
 fn a_claim_takes_version_5_and_the_validators_keys_and_expires() {
-    let early = Chain::new(4);
+    let early = Chain::of_version_1(4);
     let dropped = early.governance.dry_run(&claim(&early, 0, None, 1));
     assert_eq!(dropped, Err(Dropped::NeedsVersion(ProtocolVersion::V5)));
 
-    let mut chain = of_version_5();
+    let mut chain = Chain::new(4);
     assert_eq!(chain.governance.dry_run(&claim(&chain, 1, None, 1)), Err(Dropped::BadSignature));
     let control = claim(&chain, 0, None, 1);
     chain.run_for(Notice::LIFE - 1);
@@ -63,7 +57,7 @@ fn a_claim_takes_version_5_and_the_validators_keys_and_expires() {
 
 #[test]
 fn replaced_keys_claim_nothing_after_the_handover() {
-    let mut chain = of_version_5();
+    let mut chain = Chain::new(4);
     let (stolen, keys) = (chain.author(0).signer, chain.new_signer());
     chain.nodes[0].keyring.0.extend_from_slice(keys.secrets());
     chain.enact(Change::Keys(Replacement::sign(&chain.genesis.hash(), CLAIMANT, &keys)));

@@ -62,7 +62,7 @@ fn a_cancelled_replacement_gives_the_slot_back() {
 
 #[test]
 fn before_version_3_the_replacement_waits() {
-    let (mut chain, migration) = postponed(Chain::new(10));
+    let (mut chain, migration) = postponed(Chain::of_version_1(10));
     let (replacement, _) = pass_replacement(&mut chain);
     chain.run_for(30);
     assert_eq!(chain.pending().terms.proposal, migration);

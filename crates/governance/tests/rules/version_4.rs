@@ -7,7 +7,7 @@ use keyturn_chain::control::{Change, Dropped, Membership, Refusal, Replacement, 
 use keyturn_chain::{Committee, Roster, ValidatorId, Weight, encode};
 use keyturn_crypto::{Custodian, ProtocolVersion, PublicKey, SecretKey, Signer, Suite, Unsigned};
 
-use crate::chain::*;
+use crate::chain::{EPOCHS, *};
 
 const VERSION_4: Change = Change::Version(ProtocolVersion::V4);
 
@@ -21,14 +21,15 @@ fn remove(id: u32) -> Change {
 }
 
 fn of_weight_1(validators: usize) -> Chain {
-    Chain::of(&Vec::from_iter((0..validators).map(|operator| (operator, 1))))
+    let validators = Vec::from_iter((0..validators).map(|operator| (operator, 1)));
+    Chain::starting(ProtocolVersion::FIRST, &validators, EPOCHS)
 }
 
 /// A forger of Ed25519 is played by handing validator 9 the private key.
 #[test]
 fn a_forger_who_takes_the_classical_half_of_new_keys_stops_them_only_before_version_4() {
     for (version, is_early) in [(VERSION_3, false), (VERSION_4, false), (VERSION_4, true)] {
-        let mut chain = Chain::hybrid(10);
+        let mut chain = Chain::hybrid_of_version_1(10);
         chain.enact(version.clone());
         let new = chain.new_signer();
         chain.nodes[0].keyring.0.extend_from_slice(new.secrets());
@@ -54,7 +55,9 @@ fn a_forger_who_takes_the_classical_half_of_new_keys_stops_them_only_before_vers
 
 #[test]
 fn a_key_that_its_signatures_rest_on_still_appears_once() {
-    for (mut chain, scheme) in [(Chain::new(10), ED25519), (Chain::hybrid(10), ML_DSA_65)] {
+    for (mut chain, scheme) in
+        [(Chain::of_version_1(10), ED25519), (Chain::hybrid_of_version_1(10), ML_DSA_65)]
+    {
         chain.enact(VERSION_4);
         let key = chain.author(0).signer.secrets().last().unwrap().clone();
         assert_eq!(key.public().scheme, scheme);
@@ -93,7 +96,7 @@ fn a_network_that_is_stuck_grows_again_by_moves_of_one() {
 #[test]
 fn from_version_4_a_long_proposal_is_signed_by_its_digest_or_whole() {
     for version in [VERSION_3, VERSION_4] {
-        let mut chain = Chain::hybrid(10);
+        let mut chain = Chain::hybrid_of_version_1(10);
         chain.enact(version.clone());
         let add = (0..10).map(|_| chain.applicant(1)).collect();
         let change = Change::Members(Membership { add, ..Membership::default() });
@@ -122,7 +125,7 @@ impl Custodian for Token {
 #[test]
 fn from_version_4_a_long_report_is_signed_by_its_digest() {
     let signs = |message: &[u8]| message.len() <= Signer::SHORT_BYTES;
-    let mut chain = Chain::hybrid(10);
+    let mut chain = Chain::hybrid_of_version_1(10);
     chain.enact(VERSION_4);
     chain.register(0..10, ML_DSA_87);
     for key in chain.nodes.iter_mut().flat_map(|node| &mut node.keyring.0) {
@@ -135,7 +138,7 @@ fn from_version_4_a_long_report_is_signed_by_its_digest() {
 #[test]
 #[should_panic(expected = "the proposal must be signed whole")]
 fn only_from_version_4_a_token_can_propose_several_applicants() {
-    let mut chain = Chain::hybrid(10);
+    let mut chain = Chain::hybrid_of_version_1(10);
     chain.enact(VERSION_3);
     let add = (0..4).map(|_| chain.applicant(1)).collect();
     let request =

@@ -14,7 +14,7 @@ const V6: ProtocolVersion = ProtocolVersion::V6;
 const VICTIM: u32 = 3;
 
 fn chain(version: ProtocolVersion) -> Chain {
-    let mut chain = Chain::new(10);
+    let mut chain = Chain::of_version_1(10);
     chain.enact(Change::Version(version));
     chain
 }

@@ -54,7 +54,7 @@ fn from_version_3_a_rekey_never_lowers_strength() {
     let outcomes = bank.commit(&rekeys.collect::<Vec<_>>());
     assert_eq!(outcomes, [Settled, Settled, weaker, Settled, Settled, weaker]);
 
-    let mut old = Bank::new(1);
+    let mut old = Bank::of_version_1(funded(1));
     let rekeys = [1, 2].map(|at| old.transfer(0, at, old.rekey(0, at, &steps[at as usize])));
     assert_eq!(old.commit(&rekeys), [Settled; 2]);
 }
@@ -63,7 +63,9 @@ fn from_version_3_a_rekey_never_lowers_strength() {
 fn from_version_3_no_account_gets_the_key_for_which_anyone_can_sign() {
     let keys = PublicKey { scheme: Scheme::ML_DSA_65, bytes: vec![0; 1952] }.into();
     let action = Action::Open { keys, amount: Amount(1), kind: Default::default(), asset: None };
-    for (mut bank, outcome) in [(Bank::new(1), Settled), (bank(), Rejected(Reason::BadKeys))] {
+    for (mut bank, outcome) in
+        [(Bank::of_version_1(funded(1)), Settled), (bank(), Rejected(Reason::BadKeys))]
+    {
         assert_eq!(bank.commit(&[bank.transfer(0, 1, action.clone())]), [outcome]);
     }
 }

@@ -76,12 +76,7 @@ pub fn genesis(accounts: &[(Keys, Amount)]) -> Genesis {
     let founder = Founder::sign("test", "one".to_owned(), Weight(1), &signer(u32::MAX));
     let accounts = allocation(accounts.iter().cloned()).unwrap();
     let genesis = Genesis::new("test".to_owned(), 1_000, vec![founder], accounts);
-    Genesis {
-        window_blocks: WINDOW,
-        epoch_blocks: 10,
-        version: keyturn_crypto::ProtocolVersion::FIRST,
-        ..genesis
-    }
+    Genesis { window_blocks: WINDOW, epoch_blocks: 10, ..genesis }
 }
 
 pub fn funded(count: u32) -> Vec<(Keys, Amount)> {
@@ -101,6 +96,11 @@ pub struct Bank {
 impl Bank {
     pub fn new(accounts: u32) -> Self {
         Self::with(funded(accounts))
+    }
+
+    /// For the verdicts on the blocks of earlier versions.
+    pub fn of_version_1(accounts: Vec<(Keys, Amount)>) -> Self {
+        Self::in_version(ProtocolVersion::FIRST, accounts)
     }
 
     /// On a network that starts at protocol version 3.

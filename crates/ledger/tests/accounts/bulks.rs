@@ -79,7 +79,7 @@ fn a_node_takes_no_bulk_that_would_outlive_the_hold_on_a_member() {
 
 #[test]
 fn the_activation_loses_and_doubles_nothing() {
-    let mut bank = Bank::new(3);
+    let mut bank = Bank::of_version_1(funded(3));
     let activation = bank.pass(Change::Version(ProtocolVersion::V3));
     bank.idle_until_open(activation.back(1));
     let bulk = bank.bulk(0, &[payment(1, 1, 1), payment(2, 1, 10), payment(3, 1, 20)]);

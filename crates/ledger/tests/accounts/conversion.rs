@@ -34,7 +34,7 @@ fn each_block_of_version_3_converts_one_stretch_and_snapshots_and_redo_follow() 
     let with_long_keys = [1, STRETCH - 1, STRETCH, 2 * STRETCH + 2];
     with_long_keys.iter().for_each(|&who| accounts[who as usize] = (long(who), Amount(1)));
     let ids = with_long_keys.map(|who| AccountId::of(&long(who)));
-    let mut bank = Bank::with(accounts);
+    let mut bank = Bank::of_version_1(accounts);
     let first = bank.state.clone();
     bank.enact(Change::Version(ProtocolVersion::V3));
 

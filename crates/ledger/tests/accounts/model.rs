@@ -8,7 +8,9 @@ use keyturn_crypto::{Hash, Keys, Owner, ProtocolVersion};
 use keyturn_ledger::Place;
 use rand::prelude::*;
 
-use crate::bank::{BALANCE, Bank, WINDOW, batch, id, open, pay, payment, reference, signer};
+use crate::bank::{
+    BALANCE, Bank, WINDOW, batch, funded, id, open, pay, payment, reference, signer,
+};
 use crate::snapshots::restore;
 
 const FUNDED: u32 = 3;
@@ -145,7 +147,7 @@ fn the_ledger_agrees_with_the_model_through_late_batches_restores_and_version_3(
     let mut most_people = 0;
     for seed in 0..8 {
         println!("seed {seed}");
-        let (mut rng, mut bank) = (StdRng::seed_from_u64(seed), Bank::new(FUNDED));
+        let (mut rng, mut bank) = (StdRng::seed_from_u64(seed), Bank::of_version_1(funded(FUNDED)));
         let person =
             |who| Person { id: id(who), keys: signer(who).keys().into(), balance: BALANCE };
         let mut model = Model { people: (0..FUNDED).map(person).collect(), ..Model::default() };

@@ -1,12 +1,15 @@
-use keyturn_chain::{Body, Header, Outcome, Reason};
+use keyturn_chain::{Body, Header, Outcome, Reason, Witness, Witnesses};
 use keyturn_crypto::Hash;
 use keyturn_ledger::Mismatch;
 
-use crate::bank::{Bank, batch, open, pay, signer};
+use crate::bank::{Bank, batch, funded, open, pay, signer};
 
 /// A bank, and a block for its open height.
 fn proposal() -> (Bank, Header, Body) {
-    let bank = Bank::new(3);
+    proposal_of(Bank::new(3))
+}
+
+fn proposal_of(bank: Bank) -> (Bank, Header, Body) {
     let transfers = [bank.transfer(0, 1, pay(1, 10)), bank.transfer(1, 1, pay(2, 500))];
     let (header, execution) = bank.execute(&[batch(&transfers).into()]);
     let body = Body::clone(&execution.body);
@@ -58,12 +61,20 @@ fn a_header_that_execution_would_not_give_is_refused() {
 
 #[test]
 fn only_an_audit_finds_a_forgery_that_a_quorum_certified() {
-    let (bank, header, mut body) = proposal();
-    body.transfers[1].0.signatures.0[0] ^= 1;
-    let header = forged(&header, &body);
-    bank.state.replay(&header, body.clone()).unwrap();
-    let audited = bank.state.prepare_audit(body).verify();
-    assert_eq!(bank.state.audit(&header, audited).unwrap_err(), Mismatch::Dropped(1));
+    for bank in [Bank::of_version_1(funded(3)), Bank::new(3)] {
+        let (bank, header, mut body) = proposal_of(bank);
+        match &mut body.witnesses {
+            Witnesses::Kept(kept) => match &mut kept[1] {
+                Witness::Single(signatures) => signatures.0[0] ^= 1,
+                other => panic!("{other:?}"),
+            },
+            _ => body.transfers[1].0.signatures.0[0] ^= 1,
+        }
+        let header = forged(&header, &body);
+        bank.state.replay(&header, body.clone()).unwrap();
+        let audited = bank.state.prepare_audit(body).verify();
+        assert_eq!(bank.state.audit(&header, audited).unwrap_err(), Mismatch::Dropped(1));
+    }
 }
 
 #[test]

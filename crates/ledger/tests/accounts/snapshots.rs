@@ -127,7 +127,7 @@ fn chunks_stay_small_where_keys_are_long() {
 
 #[test]
 fn the_references_of_a_huge_block_span_chunks() {
-    let mut bank = Bank::new(1);
+    let mut bank = Bank::of_version_1(funded(1));
     let (order, signer) = (bank.order(0, 0, pay(0, 1)), signer(0));
     let network = bank.genesis.hash();
     let sign =

@@ -12,7 +12,7 @@ use crate::bank::{Bank, batch, funded, id, pay, payment, signer};
 const SPECIFICATION: &str = include_str!("../../../../docs/specification/example.md");
 
 fn example() -> (String, Vec<(&'static str, String)>) {
-    let mut bank = Bank::new(2);
+    let mut bank = Bank::of_version_1(funded(2));
     let (network, founder) = (bank.genesis.hash(), signer(u32::MAX));
     let transfer = bank.transfer(0, 1, pay(1, 30));
     let transfers = [transfer.clone(), bank.transfer(1, 1, pay(0, 500))];

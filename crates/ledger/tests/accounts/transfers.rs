@@ -4,7 +4,9 @@ use keyturn_crypto::{Hash, Keys, PublicKey, Scheme, SignatureError, Signatures, 
 use keyturn_ledger::Admissibility::{Fit, Refused, Repeat};
 use keyturn_ledger::{Holding, Place, Refusal};
 
-use crate::bank::{BALANCE, Bank, WINDOW, batch, id, open, pay, reference, signer, signer_of};
+use crate::bank::{
+    BALANCE, Bank, WINDOW, batch, funded, id, open, pay, reference, signer, signer_of,
+};
 
 const FIRST: Place = Place { height: Height(1), position: 0 };
 
@@ -13,9 +15,10 @@ fn a_settled_payment_has_a_receipt_and_provable_balances() {
     let mut bank = Bank::new(5);
     let transfers = [bank.transfer(0, 1, pay(1, 30)), bank.transfer(1, 1, pay(2, 130))];
     let (header, execution) = bank.execute(&[batch(&transfers).into()]);
-    assert_eq!(execution.body.transfers, transfers.clone().map(|transfer| (transfer, Settled)));
+    assert_eq!(execution.body.signed_transfers().unwrap(), transfers);
+    assert!(execution.body.transfers.iter().all(|(_, outcome)| *outcome == Settled));
     let receipt = Receipt {
-        transfer: transfers[1].clone(),
+        transfer: execution.body.transfers[1].0.clone(),
         outcome: Settled,
         position: 1,
         path: execution.paths.path(1),
@@ -63,18 +66,22 @@ fn each_rejection_is_final_and_moves_no_money() {
 
 #[test]
 fn an_unfit_transfer_is_refused_by_name_and_leaves_no_trace() {
-    let mut bank = Bank::new(2);
+    refuse_unfit_transfers(Bank::new(2), 192 << 10);
+    refuse_unfit_transfers(Bank::of_version_1(funded(2)), 32 << 10);
+}
+
+fn refuse_unfit_transfers(mut bank: Bank, max_bytes: usize) {
     bank.idle(1);
     let good = bank.transfer(0, 1, pay(1, 1));
     let until =
         |height| bank.sign(Order { last_valid: Height(height), ..good.order.clone() }, &signer(0));
-    let huge = Keys::from(PublicKey { scheme: Scheme::ED25519, bytes: vec![1; 32_768] });
+    let huge = Keys::from(PublicKey { scheme: Scheme::ED25519, bytes: vec![1; max_bytes] });
     let forged = Refusal::Signature(SignatureError::Invalid(Scheme::ED25519));
     let cases = [
         (bank.transfer(9, 1, pay(1, 1)), Refusal::UnknownSender),
         (until(1), Refusal::Expired { last_valid: Height(1), open: Height(2) }),
         (until(13), Refusal::TooFarAhead { last_valid: Height(13), most: Height(12) }),
-        (bank.transfer(0, 1, Action::open(huge, Amount(1))), Refusal::TooLarge(32_768)),
+        (bank.transfer(0, 1, Action::open(huge, Amount(1))), Refusal::TooLarge(max_bytes)),
         (bank.sign(good.order.clone(), &signer(1)), forged),
         (good.order.clone().sign(&Hash::raw(b"another network"), &signer(0)), forged),
         (
@@ -109,7 +116,7 @@ fn a_repeat_gets_no_rejected_receipt_but_the_first_one() {
 
 #[test]
 fn a_reference_outlives_its_transfers_expiry() {
-    let mut bank = Bank::new(2);
+    let mut bank = Bank::of_version_1(funded(2));
     let brief = Order { last_valid: Height(1), ..bank.order(0, 1, pay(1, 10)) };
     assert_eq!(bank.commit(&[bank.sign(brief, &signer(0))]), [Settled]);
     for _ in 0..WINDOW {

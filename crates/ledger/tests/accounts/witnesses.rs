@@ -95,7 +95,7 @@ fn no_block_lists_a_bulk_and_none_before_version_3_has_witnesses() {
     let forged = Header { contents: body.contents().hash(), ..header };
     assert_eq!(bank.state.replay(&forged, body).unwrap_err(), Mismatch::Listing);
 
-    let old = Bank::new(1);
+    let old = Bank::of_version_1(funded(1));
     let (header, execution) = old.execute(&[]);
     let body = Body { witnesses: Witnesses::Kept(Vec::new()), ..Body::clone(&execution.body) };
     assert_eq!(decode::<Contents>(&encode(&body.contents())).unwrap(), body.contents());

@@ -2,9 +2,7 @@
 
 use std::sync::LazyLock;
 
-use keyturn_chain::control::Change;
 use keyturn_chain::{Genesis, Height};
-use keyturn_crypto::ProtocolVersion;
 use keyturn_protocol::executor::Settings;
 use keyturn_protocol::sync::{Ask, Reply, Response};
 use keyturn_storage::{ChainReader, MemoryChain, Proofs, without};
@@ -12,10 +10,9 @@ use keyturn_storage::{ChainReader, MemoryChain, Proofs, without};
 use crate::network::{Network, settings};
 use crate::node::Node;
 
-/// 205 blocks, whose signatures can be dropped from height 10 on.
+/// 205 blocks, whose signatures can be dropped.
 static LONG: LazyLock<(Genesis, MemoryChain)> = LazyLock::new(|| {
     let mut network = Network::new();
-    network.approve(Change::Version(ProtocolVersion::V3), 10);
     network.grow_to(205);
     (network.genesis, network.node.disk)
 });

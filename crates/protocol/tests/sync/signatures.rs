@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use keyturn_chain::control::Change;
 use keyturn_chain::{Body, Height, ValidatorId, Witnesses, decode, encode};
 use keyturn_crypto::{ProtocolVersion, Scheme, Signer};
 use keyturn_ledger::{Batch, Bundle};
@@ -28,7 +27,6 @@ fn strip(mut response: Response) -> Option<Response> {
 #[test]
 fn a_peer_cannot_strip_the_bodies_that_a_node_fetches() {
     let mut network = Network::new();
-    network.approve(Change::Version(ProtocolVersion::V3), 10);
     network.grow_to(60);
     let (genesis, source) = (&network.genesis, &network.node.disk);
     assert!(matches!(source.body(Height(20)).unwrap().unwrap().witnesses, Witnesses::Kept(_)));

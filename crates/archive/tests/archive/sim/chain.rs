@@ -46,11 +46,7 @@ impl Network {
         let accounts = [(signer(9).keys(), Amount(1000))];
         let genesis =
             Genesis::new("test".into(), 0, founders, allocation(accounts.clone()).unwrap());
-        let genesis = Genesis {
-            epoch_blocks: EPOCH_BLOCKS,
-            version: keyturn_crypto::ProtocolVersion::FIRST,
-            ..genesis
-        };
+        let genesis = Genesis { epoch_blocks: EPOCH_BLOCKS, ..genesis };
         let (network, committee) = (genesis.hash(), genesis.committee());
         let histories = [0, 1].map(|number| {
             let mut history = History::new(genesis.epochs(), network);
