@@ -25,7 +25,7 @@ use keyturn_storage::{ChainReader, Extent, Proofs};
 use self::gateway::Gateway;
 use self::house::House;
 use self::owners::{Person, sole};
-use self::treasury::{TREASURER, Treasury};
+use self::treasury::Treasury;
 use super::judge::{Verdict, require};
 use super::machine::Thread;
 use super::rng::SimRng;
@@ -359,9 +359,6 @@ impl Simulation {
                 && (receipt.transfer.order.is_same_payment(&own.order)
                     || self.clients.is_contested(reference));
             require!(is_valid, Durability, "the receipt of {reference} does not prove it")?;
-            if own.order.sender == self.clients.owners[TREASURER].account {
-                self.clients.treasury.iter_mut().for_each(|it| it.note_receipt(&receipt));
-            }
             self.acknowledge(reference, header.height, receipt.outcome);
         }
         Ok(())

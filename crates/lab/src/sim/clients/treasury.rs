@@ -1,20 +1,15 @@
-//! One account whose invoices are paid as the specification tells a wallet to.
+//! One account whose wallet forgets which invoices it has paid.
 //!
-//! Its wallet never asks the judge whether an invoice is paid. It is restored from old backups, is
-//! shown stale proofs, and signs an invoice again whenever its record lacks it. What it has signed is
-//! sent late, out of order and for ever. So only the rules keep an invoice from being paid twice.
-//!
-//! Under protocol version 5 its record ends with the frozen one, so it signs later invoices for ever.
+//! It signs any invoice again, as a short or a long order. What it has signed is sent late, out of
+//! order and for ever. So only the chain's rules keep an invoice from being paid twice.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
-use keyturn_chain::{
-    AccountId, Amount, Height, Life, Order, Payment, Receipt, Reference, SentOrder, Transfer,
-};
-use keyturn_crypto::{Hash, Owner, ProtocolVersion, Rule};
+use keyturn_chain::{AccountId, Amount, Height, Life, Order, Payment, Reference, Transfer};
+use keyturn_crypto::{Hash, Owner};
 
 use crate::sim::Simulation;
-use crate::sim::judge::{Judge, require};
+use crate::sim::judge::require;
 use crate::sim::setup::ACCOUNTS;
 use crate::sim::world::trace;
 
@@ -26,12 +21,8 @@ const KEPT_ORDERS: usize = 24;
 #[derive(Default)]
 pub struct Treasury {
     invoices: Vec<Payment>,
-    record: Record,
-    backups: Vec<Record>,
-    /// The last height at which a node proved the account, and the hash of its sent record there.
-    proved: (Height, Hash),
-    /// The first height of protocol version 5, once such a proof has shown it.
-    lasting_since: Option<Height>,
+    /// The last height at which a node proved the account.
+    proved: Height,
     /// With the keys that have signed.
     signed: VecDeque<(Transfer, Owner)>,
     /// The holders take until this height to sign a row, and the wallet waits for them.
@@ -40,30 +31,6 @@ pub struct Treasury {
     sent_at: Height,
     /// Whether some long order has its turn, and so must get its outcome.
     pub is_waiting: bool,
-}
-
-/// A wallet's record of the account's own orders, from genesis on.
-#[derive(Clone, Default)]
-struct Record {
-    through: Height,
-    hash: Hash,
-    references: BTreeSet<Reference>,
-    /// What later receipts say. It counts only once it leads to a proved hash.
-    receipts: Vec<SentOrder>,
-}
-
-impl Treasury {
-    pub fn note_receipt(&mut self, receipt: &Receipt) {
-        let order = &receipt.transfer.order;
-        let sent = SentOrder {
-            transfer: order.id(),
-            reference: order.reference,
-            outcome: receipt.outcome,
-        };
-        if receipt.header.height > self.record.through && !self.record.receipts.contains(&sent) {
-            self.record.receipts.push(sent);
-        }
-    }
 }
 
 impl Simulation {
@@ -99,19 +66,12 @@ impl Simulation {
 
     /// Whether `order`, which `keys` have signed, is long and must get an outcome.
     fn has_its_turn(&self, order: &Order, keys: &Owner) -> bool {
-        let Judge { books, sent, .. } = &self.judge;
-        let is_due = match &order.life {
-            Life::Window => false,
-            Life::After(hash) => {
-                self.judge.committee().version == ProtocolVersion::V4
-                    && **hash == sent.hash_of(&order.sender)
-            }
-            Life::Long => {
-                order.references().any(|it| books.outcome_of(&it).is_none())
-                    && books.keys_of(&order.sender) == Some(keys)
-            }
-        };
-        is_due && order.last_valid > self.judge.height() && !self.is_frozen(&order.sender)
+        let books = &self.judge.books;
+        order.life == Life::Long
+            && order.references().any(|it| books.outcome_of(&it).is_none())
+            && books.keys_of(&order.sender) == Some(keys)
+            && order.last_valid > self.judge.height()
+            && !self.is_frozen(&order.sender)
     }
 
     pub(super) fn send_to_any(&mut self, transfer: Transfer) {
@@ -119,9 +79,7 @@ impl Simulation {
         if let Some(machine) = self.clients.rng.choose(serving) {
             trace!(self, Messages, "m{machine} is given {:?}", transfer.order);
             // A node that is behind would offer a repeat too.
-            let is_stale = self.process(machine).is_some_and(|it| {
-                self.judge.committee_at(it.height).version.has(Rule::LastingReferences)
-            }) && self.clients.rng.percent(20);
+            let is_stale = self.process(machine).is_some() && self.clients.rng.percent(20);
             self.hand_in(machine, transfer, is_stale || !self.machines[machine].is_honest());
         }
     }
@@ -132,41 +90,25 @@ impl Simulation {
         if self.clients.rng.percent(85) {
             self.prove(sender, treasury);
         }
-        let rng = &mut self.clients.rng;
-        if rng.percent(25) {
-            // Some backups have only the keys.
-            let backup = rng.choose(&treasury.backups).filter(|_| rng.percent(70));
-            treasury.record = backup.cloned().unwrap_or_default();
-        }
-        let through = treasury.lasting_since.map_or(treasury.proved.0, |since| since.back(1));
-        if !self.complete(sender, &mut treasury.record, (through, treasury.proved.1)) {
-            return;
-        }
-        treasury.backups.push(treasury.record.clone());
-
-        let (rng, (proved, hash)) = (&mut self.clients.rng, treasury.proved);
+        let (rng, proved) = (&mut self.clients.rng, treasury.proved);
         for _ in 0..rng.index(4) {
             let receiver = self.clients.owners[rng.index(ACCOUNTS)].account;
-            // One of nothing is rejected, which voids the rest of its row.
             let (reference, amount) = (Reference(rng.bytes()), Amount(rng.number(0..=9)));
             treasury.invoices.push(Payment::new(reference, receiver, amount));
         }
-        let is_unpaid =
-            |invoice: &&Payment| !treasury.record.references.contains(&invoice.reference);
-        let mut unpaid = rng.shuffled(treasury.invoices.iter().filter(is_unpaid).cloned());
-        unpaid.truncate(1 + rng.index(6));
+        let mut invoices = rng.shuffled(treasury.invoices.iter().cloned());
+        invoices.truncate(1 + rng.index(6));
 
-        let has_long_orders = self.judge.committee().version.has(Rule::LongOrders);
-        if !rng.percent(if has_long_orders { 70 } else { 20 }) {
+        if rng.percent(30) {
             let last_valid = proved + rng.number(1..=window);
-            for invoice in unpaid.into_iter().take(2) {
+            for invoice in invoices.into_iter().take(2) {
                 let transfer = self.sign_order(TREASURER, invoice.order(sender, last_valid));
                 treasury.signed.push_back((transfer.clone(), keys.clone()));
                 self.send_to_any(transfer);
             }
         } else {
             let life = rng.one_of([window / 2, 3 * window / 2, Order::LONG_WINDOWS * window]);
-            let (last_valid, bulks) = (proved + life, unpaid.chunks(1 + rng.index(3)));
+            let (last_valid, bulks) = (proved + life, invoices.chunks(1 + rng.index(3)));
             let mut row: Vec<_> =
                 bulks.flat_map(|it| Order::bulk(sender, last_valid, it)).collect();
             treasury.signing_until = proved + if rng.percent(5) { window + 2 } else { 0 };
@@ -176,10 +118,10 @@ impl Simulation {
                 let action = self.rekeying(TREASURER, reference, keys);
                 row.push(Order::new(sender, reference, last_valid, action));
             }
-            for mut order in Order::in_a_row(hash, row) {
-                if treasury.lasting_since.is_some() {
-                    order.life = Life::Long;
-                }
+            for mut order in row {
+                // Some are drafts of protocol version 4, which must stay void.
+                let is_old = self.clients.rng.percent(5);
+                order.life = if is_old { Life::after(Some(Hash::default())) } else { Life::Long };
                 treasury.signed.push_back((self.sign_order(TREASURER, order), keys.clone()));
             }
         }
@@ -190,36 +132,7 @@ impl Simulation {
         let Some((header, _)) = self.judge.block(self.judge.height()) else { return };
         let proof = self.judge.state.prove_account(&account).expect("genesis has the account");
         let (height, is_valid) = (header.height, proof.check(header).is_ok());
-        treasury.proved = (height, proof.account.sent().hash);
-        treasury.lasting_since = proof.state.log.map(|log| log.since);
+        treasury.proved = height;
         self.check(require!(is_valid, Money, "the proof of {account} at {height} does not hold"));
-    }
-
-    /// Brings `record` up to a proof of `account`, and says whether it could. The statement is needed
-    /// only if the record lacks an order, and half of the time it is pruned.
-    fn complete(
-        &mut self,
-        account: AccountId,
-        record: &mut Record,
-        (height, hash): (Height, Hash),
-    ) -> bool {
-        if height < record.through {
-            return false;
-        }
-        let led_to = record.receipts.iter().fold(record.hash, |hash, it| it.hash_after(&hash));
-        if led_to == hash {
-            record.references.extend(record.receipts.iter().map(|sent| sent.reference));
-        } else if self.clients.rng.percent(50) {
-            let blocks =
-                (record.through.0 + 1..=height.0).flat_map(|it| self.judge.block(Height(it)));
-            let orders = blocks.flat_map(|(_, body)| &body.transfers).map(|(it, _)| &it.order);
-            record
-                .references
-                .extend(orders.filter(|it| it.sender == account).map(|it| it.reference));
-        } else {
-            return false;
-        }
-        (record.through, record.hash, record.receipts) = (height, hash, Vec::new());
-        true
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use keyturn_chain::control::{Control, Notice, Word};
 use keyturn_chain::{Committee, Height, Member, Roster, ValidatorId};
-use keyturn_crypto::{Hash, Keys, ProtocolVersion, PublicKey, Scheme};
+use keyturn_crypto::{Hash, Keys, PublicKey, Scheme};
 
 use super::weights::total_weight;
 use super::{Verdict, is_quorum, require, weight_where};
@@ -72,7 +72,7 @@ impl Candidacy {
         is_replaced: impl Fn(ValidatorId) -> bool,
     ) -> Committee {
         let mut roster = Roster::clone(&self.committee);
-        for member in roster.members.iter_mut().filter(|_| old.version >= ProtocolVersion::V6) {
+        for member in &mut roster.members {
             let Ok(Member { id, keys: working, .. }) = old.signer(member.id) else { continue };
             let last = |key: &PublicKey| latest.get(&(*id, key.scheme));
             let is_outdated = |key| working.iter().all(|it| it != key) && last(key) != Some(key);

@@ -12,8 +12,8 @@ use keyturn_crypto::{Domain, Hash};
 use keyturn_governance::Governance;
 use keyturn_ledger::State;
 
+use super::lives::id_of;
 use super::money::Account;
-use super::sent::id_of;
 use super::{Books, Verdict, require};
 
 /// `None` is the first asset.
@@ -174,7 +174,7 @@ impl Books {
     pub(super) fn enter_atomic(&mut self, members: &[(Transfer, Outcome)]) -> Verdict {
         let (before, terms) = ((self.accounts.clone(), self.clearing.clone()), terms_of(members));
         let settles = members.iter().all(|(Transfer { order, .. }, _)| match order.action {
-            Action::Pay { .. } => self.settle(order, None),
+            Action::Pay { .. } => self.settle(order),
             _ => self.clear(order, Some(terms)).is_some(),
         });
         if !settles {

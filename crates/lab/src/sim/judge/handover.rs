@@ -81,7 +81,7 @@ impl Mandates {
             self.nominate(old, governance, terms.as_ref().map(|terms| terms.proposal))?;
             self.locked = terms.map(|terms| (terms.activation_height, terms.version, terms.suite));
         }
-        if old.version >= ProtocolVersion::V5 && next.0.is_multiple_of(self.epoch_blocks) {
+        if next.0.is_multiple_of(self.epoch_blocks) {
             self.check_acceptance(next, old, new, books)?;
         }
         let locked = self.locked.take_if(|(activation, ..)| *activation <= next);
@@ -119,7 +119,7 @@ impl Mandates {
         };
         self.nominated = locked.map(|id| (id, ready(id)));
         self.candidacy = Some(Candidacy::new(Committee::clone(candidate)));
-        let approved = |id| weight_where(old, |member| self.approves(old, id, member.id));
+        let approved = |id| weight_where(old, |member| self.approves(id, member.id));
         let is_approved = locked.is_none_or(|id| is_quorum(approved(id), old));
         require!(is_approved, Activation, "what locks in for {first} has lost its approvals")
     }
@@ -134,13 +134,13 @@ impl Mandates {
         let members = || old.members.iter().map(|member| member.id);
         let proposal = self.nominated.as_ref().map(|(id, _)| *id);
         let backing = self.nominated.take().map(|(id, ready)| Backing {
-            approvals: members().filter(|by| self.approves(old, id, *by)).collect(),
+            approvals: members().filter(|by| self.approves(id, *by)).collect(),
             cancellations: members().filter(|by| self.cancels(id, *by)).collect(),
             min_ready: self.proposals.get(&id).map_or(0, |(proposal, _)| proposal.min_ready.0),
             ready,
         });
-        let overbooks = old.version >= ProtocolVersion::V6
-            && proposal.is_some_and(|id| books.is_overbooked_by(&self.settings_after(id).accounts));
+        let overbooks =
+            proposal.is_some_and(|id| books.is_overbooked_by(&self.settings_after(id).accounts));
         match self.candidacy.take().filter(|it| !overbooks && it.succeeds(old, backing.as_ref())) {
             Some(accepted) => {
                 self.accepted_from = Some(first);
@@ -175,11 +175,10 @@ impl Mandates {
         settings
     }
 
-    /// From version 6, keys that the proposal replaces take back no approval.
-    fn approves(&self, old: &Committee, id: ProposalId, by: ValidatorId) -> bool {
+    /// Keys that the proposal replaces take back no approval.
+    fn approves(&self, id: ProposalId, by: ValidatorId) -> bool {
         self.proposals.get(&id).is_some_and(|(_, approvals)| approvals.contains(&by))
-            && (!self.cancellations.contains(&(id, by))
-                || old.version >= ProtocolVersion::V6 && self.replaces(id, by))
+            && (!self.cancellations.contains(&(id, by)) || self.replaces(id, by))
     }
 
     /// Whether `by` has cancelled the proposal `id`, with keys that the proposal does not replace.
@@ -230,12 +229,10 @@ impl Mandates {
         require!(is_gradual, Activation, "height {first} steps from {before:?} to {blocks:?}")
     }
 
-    /// From version 3, keys of an earlier suite leave the committee when their window ends.
+    /// Keys of an earlier suite leave the committee when their window ends.
     fn check_window(&mut self, first: Height, old: &Committee, new: &Committee) -> Verdict {
         let default = u64::from(Committee::LATE_KEY_EPOCHS);
         let epochs = match self.mandate(first, old, new) {
-            _ if new.version < ProtocolVersion::V3 => None,
-            _ if old.version < ProtocolVersion::V3 => Some(default),
             _ if (new.retired() - old.retired()).iter().any(|it| new.suite.contains(*it)) => {
                 Some(0)
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use keyturn_chain::{Height, Transfer, encode};
-use keyturn_crypto::{Domain, Hash, Keys, Owner, ProtocolVersion};
+use keyturn_crypto::{Domain, Hash, Keys, Owner};
 
 use super::certificate::after_signatures;
 use super::{Judge, Verdict, require};
@@ -12,16 +12,13 @@ impl Judge {
     /// Judges a transfer of the block at `height`, before the books have that block.
     pub(super) fn check_holders(&self, height: Height, transfer: &Transfer) -> Verdict {
         let (order, reference) = (&transfer.order, transfer.order.reference);
-        let has_holders = self.committee_at(height).version >= ProtocolVersion::V4;
         if let Some(policy @ Owner::Joint(_)) = order.action.keys() {
-            let is_allowed = has_holders && is_sound(policy);
-            require!(is_allowed, Money, "block {height} holds the policy of {reference}")?;
+            require!(is_sound(policy), Money, "block {height} holds the policy of {reference}")?;
         }
         // A sole holder's signatures on the order itself are left to the replay.
         let is_direct = |keys: &Keys| signatures_len(keys) == transfer.signatures.0.len();
         let is_signed = self.books.signer_of(order).is_some_and(|keys| {
-            keys.sole().is_some_and(is_direct)
-                || (has_holders && self.is_by_holders(keys, transfer))
+            keys.sole().is_some_and(is_direct) || self.is_by_holders(keys, transfer)
         });
         require!(
             is_signed,
@@ -61,11 +58,11 @@ fn is_sound(policy: &Owner) -> bool {
 }
 
 /// Whether nodes may store these keys, and any of their holders could replace them by their like.
-pub fn is_small_enough(keys: &Owner, is_version_5: bool) -> bool {
+pub fn is_small_enough(keys: &Owner) -> bool {
     let mut parts: Vec<_> = keys.holders().iter().map(|it| 1 + signatures_len(it)).collect();
     parts.sort_unstable_by(|a, b| b.cmp(a));
     let (stored, signed) = (encode(keys).len(), parts[..keys.threshold()].iter().sum::<usize>());
-    stored <= 16_384 && 98 + stored + 2 * signed <= if is_version_5 { 196_608 } else { 65_536 }
+    stored <= 16_384 && 98 + stored + 2 * signed <= 196_608
 }
 
 fn signatures_len(keys: &Keys) -> usize {

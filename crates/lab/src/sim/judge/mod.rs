@@ -12,11 +12,11 @@ mod handover;
 mod holders;
 mod inclusion;
 mod interbank;
+mod lives;
 mod money;
 mod references;
 mod schemes;
 mod seats;
-mod sent;
 mod waste;
 mod weights;
 
@@ -37,11 +37,11 @@ pub(crate) use self::findings::require;
 pub use self::findings::{Finding, Promise, Verdict};
 use self::handover::Mandates;
 pub use self::inclusion::{Accepted, Inclusion};
+use self::lives::{check_lives, check_sent_records};
 pub use self::money::Books;
 use self::references::References;
 pub use self::schemes::Worth;
 pub use self::seats::{SeatBook, Signatory};
-use self::sent::SentRecords;
 pub use self::weights::{is_quorum, is_under_a_third, weight_where};
 
 /// What replicas have reported, summed over all of them.
@@ -65,7 +65,6 @@ pub struct Judge {
     pub state: State,
     index: MemoryIndex,
     pub books: Books,
-    pub sent: SentRecords,
     pub seats: SeatBook,
     pub references: References,
     pub counts: Counts,
@@ -110,7 +109,6 @@ impl Judge {
             index: MemoryIndex::default(),
             references: References::new(genesis, funds.iter().map(|(keys, _)| AccountId::of(keys))),
             books: Books::new(funds.into_iter(), genesis.window_blocks),
-            sent: SentRecords::new(genesis.window_blocks),
             seats: SeatBook::default(),
             counts: Counts::default(),
             checks: 0,
@@ -194,11 +192,11 @@ impl Judge {
         self.hashes.push(hash);
         let forged = body.controls.iter().find(|(it, _)| self.forged_controls.contains(&it.id()));
         require!(forged.is_none(), Migration, "block {height} holds the forged {forged:?}")?;
-        let (version, signed) = (self.committee_at(height).version, body.signed_transfers());
+        let signed = body.signed_transfers();
         require!(signed.is_some(), Replay, "the witnesses of block {height} do not fit it")?;
         let signed = signed.unwrap_or_default();
         signed.iter().try_for_each(|transfer| self.check_holders(height, transfer))?;
-        self.sent.enter((height, version), body, &signed)?;
+        check_lives(height, self.books.window_blocks, &signed)?;
         self.books.enter(&self.state, body, &signed)?;
         self.references.enter(&self.state, &self.books, body, &signed)?;
         let leader = self.state.leaders().of(header.round);
@@ -216,7 +214,7 @@ impl Judge {
         self.state.apply(execution);
         let (old, new) = (self.committee_at(header.height).clone(), self.state.committee().clone());
         self.mandates.enter(header, body, &old, &new, (self.state.governance(), &self.books))?;
-        self.seats.enter(header.height, body, &old)?;
+        self.seats.enter(header.height, body)?;
         if self.first_schedule.epochs().is_last(header.height) {
             let has_accepted = self.mandates.accepted_from == Some(header.height.next());
             self.seats.end_epoch(&old, has_accepted.then_some(&new));
@@ -225,7 +223,7 @@ impl Judge {
         if old != new {
             self.committees.push(new);
         }
-        self.sent.agree_with(&self.state, body)?;
+        check_sent_records(&self.state, body)?;
         self.references.agree_with(&self.state)?;
         self.books.agree_with(&self.state)
     }

@@ -8,7 +8,7 @@ use keyturn_chain::{
     AccountId, Action, Amount, Body, Height, Order, Outcome, Purpose, Reference, Suspension,
     Transfer, TransferId,
 };
-use keyturn_crypto::{Keys, Owner, ProtocolVersion};
+use keyturn_crypto::{Keys, Owner};
 use keyturn_ledger::State;
 
 use super::clearing::{AssetName, Clearing};
@@ -24,7 +24,6 @@ pub struct Books {
     pub(super) window_blocks: u64,
     /// In the block that is being judged.
     worth: Worth,
-    is_version_5: bool,
     /// For each account of genesis: what it has opened once the common room was used up.
     quotas_used: BTreeMap<AccountId, usize>,
     /// Those of the last block that was judged.
@@ -59,7 +58,6 @@ impl Books {
             interbank: Interbank::default(),
             window_blocks,
             worth: Worth::default(),
-            is_version_5: false,
             quotas_used,
             account_rules: AccountRules::FIRST,
             authorized: HashSet::new(),
@@ -95,10 +93,7 @@ impl Books {
 
     /// Judges the block that follows the state `before`. `signed` are its transfers with bulks whole.
     pub fn enter(&mut self, before: &State, body: &Body, signed: &[Transfer]) -> Verdict {
-        self.is_version_5 = before.committee().version >= ProtocolVersion::V5;
-        let has_rules = before.committee().version >= ProtocolVersion::V3;
-        let (height, rules) =
-            (before.height().next(), has_rules.then(|| before.governance().account_rules()));
+        let height = before.height().next();
         self.check_new_quotas(before)?;
         self.open_block(before);
         self.interbank.open_block(before, body, signed);
@@ -144,9 +139,8 @@ impl Books {
             if self.check_interbank(order, *outcome)? {
                 continue;
             }
-            let due = self
-                .clear(order, None)
-                .or_else(|| self.settle(order, rules).then_some(Outcome::Settled));
+            let due =
+                self.clear(order, None).or_else(|| self.settle(order).then_some(Outcome::Settled));
             let is_right =
                 due.map_or(matches!(outcome, Outcome::Rejected(_)), |due| due == *outcome);
             require!(is_right, Money, "{} is {outcome:?} at {height}", order.reference)?;
@@ -173,14 +167,10 @@ impl Books {
     }
 
     /// Whether the order goes through. Owners make only well-formed keys and true proofs.
-    pub(super) fn settle(&mut self, order: &Order, rules: Option<&AccountRules>) -> bool {
+    pub(super) fn settle(&mut self, order: &Order) -> bool {
         let sender = &self.accounts[&order.sender];
         match &order.action {
-            action
-                if action.keys().is_some_and(|keys| !is_small_enough(keys, self.is_version_5)) =>
-            {
-                false
-            }
+            action if action.keys().is_some_and(|keys| !is_small_enough(keys)) => false,
             &Action::Pay { receiver, amount } => {
                 let settles = amount.0 <= sender.balance
                     && self.may_receive(&order.sender, &receiver, amount);
@@ -188,26 +178,25 @@ impl Books {
             }
             Action::Message(it) if let Purpose::Pay(amount) = it.purpose => {
                 let action = Action::Pay { receiver: it.receiver, amount };
-                self.settle(&Order { action, ..order.clone() }, rules)
+                self.settle(&Order { action, ..order.clone() })
             }
             Action::Open { keys, amount, kind, asset } if *asset == sender.asset => {
                 let id = AccountId::in_asset(*asset, *kind, keys);
-                let is_allowed = rules.is_none_or(|rules| {
-                    rules.openers.as_ref().is_none_or(|openers| openers.contains(&order.sender))
-                        && self.worth.is_open(keys)
-                        && self.accounts.len() < rules.max_accounts as usize
-                });
+                let rules = &self.account_rules.clone();
+                let is_allowed = rules.openers.as_ref().is_none_or(|it| it.contains(&order.sender))
+                    && self.worth.is_open(keys)
+                    && self.accounts.len() < rules.max_accounts as usize;
                 if !is_allowed || self.accounts.contains_key(&id) || amount.0 > sender.balance {
                     return false;
                 }
-                if rules.is_some_and(|rules| !self.take_room(&order.sender, rules)) {
+                if !self.take_room(&order.sender, rules) {
                     return false;
                 }
                 self.accounts.insert(id, Account { balance: 0, keys: keys.clone(), asset: *asset });
                 self.pay(order.sender, id, *amount)
             }
             Action::Rekey { keys, .. } | Action::Claim { keys, .. } => {
-                let settles = rules.is_none() || self.worth.allows_rekey(&sender.keys, keys);
+                let settles = self.worth.allows_rekey(&sender.keys, keys);
                 if settles {
                     self.former_keys.insert(order.sender, sender.keys.clone());
                     self.accounts.entry(order.sender).and_modify(|it| it.keys = keys.clone());
@@ -221,8 +210,7 @@ impl Books {
     /// From version 6, no lower limit and no end to the list of openers leaves a quota without its room.
     fn check_new_quotas(&mut self, before: &State) -> Verdict {
         let new = before.governance().account_rules();
-        let is_wrong =
-            before.committee().version >= ProtocolVersion::V6 && self.is_overbooked_by(new);
+        let is_wrong = self.is_overbooked_by(new);
         self.account_rules = new.clone();
         require!(!is_wrong, Money, "the quotas of {new:?} promise more room than is left")
     }

@@ -11,7 +11,7 @@ use keyturn_crypto::{Domain, Hash};
 use keyturn_ledger::State;
 
 use super::interbank::Beside;
-use super::sent::id_of;
+use super::lives::id_of;
 use super::{Books, Verdict, require};
 
 pub struct References {

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use keyturn_chain::control::{Notice, Request, Word};
 use keyturn_chain::{Body, Committee, Height, Member, SeatId, ValidatorId, Vote};
-use keyturn_crypto::ProtocolVersion;
 use keyturn_governance::Governance;
 
 use super::{Verdict, require};
@@ -36,11 +35,9 @@ impl SeatBook {
         self.terms.get(&validator)?.iter().rfind(|(_, since)| *since <= height).map(|(id, _)| *id)
     }
 
-    pub fn enter(&mut self, height: Height, body: &Body, committee: &Committee) -> Verdict {
+    pub fn enter(&mut self, height: Height, body: &Body) -> Verdict {
         for (control, _) in &body.controls {
             if let Request::Notice(notice) = control.request {
-                let has_seats = committee.version >= ProtocolVersion::V5;
-                require!(has_seats, Replay, "block {height} has a notice before version 5")?;
                 self.note(height, control.validator, notice)?;
             }
         }

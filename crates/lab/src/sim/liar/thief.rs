@@ -30,7 +30,7 @@ impl Simulation {
             sender,
             reference: Reference(rng.bytes()),
             last_valid: self.judge.height() + self.genesis.window_blocks / 2,
-            life: Life::after(rng.percent(50).then(|| self.judge.sent.hash_of(&sender))),
+            life: if rng.percent(50) { Life::Long } else { Life::Window },
             details: Default::default(),
             action: Action::Pay { receiver: sender, amount: Amount(1) },
         };

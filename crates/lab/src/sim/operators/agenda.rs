@@ -180,9 +180,7 @@ impl Simulation {
         let governance = self.judge.state.governance();
         self.agenda.motion.take_if(|motion| {
             let proposal = Proposal::new(motion.change.clone(), Height(0), self.genesis.epochs());
-            view.version >= ProtocolVersion::V6
-                && view.pending.is_none()
-                && governance.overbooks(&Request::Propose(proposal)).is_some()
+            view.pending.is_none() && governance.overbooks(&Request::Propose(proposal)).is_some()
         });
         // A validator with no key of the suite comes first, since other changes may need it ready.
         let is_usable = |key: &KeyView| view.suite.schemes().contains(&key.scheme);
