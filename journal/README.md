@@ -12,6 +12,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [votes](votes.md), [half-certified](half-certified.md) | Votes travel, and a node fetches a certificate only if it lacks one |
 | [restarts](restarts.md) | No start trusts its own disk |
 | [deleted-code](deleted-code.md) | What protocol version 5 let us delete, and why the rest stays |
+| [one-protocol](one-protocol.md) | A node votes only from protocol version 6 on, and still reads all earlier ones |
 | [forgetting-votes](forgetting-votes.md) | A process that may have forgotten a vote never resumes a halt by itself |
 | [proposer-time](proposer-time.md) | A block's time is its proposer's, and voters judge it once |
 | [seats](seats.md) | The chain names the process that may sign for each validator |
