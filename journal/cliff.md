@@ -24,7 +24,7 @@ So bursts made blocks slow, slow blocks kept the credit low, and the low credit 
 | An overload begins | When one of the node's own payments has waited 2 s | When batches are late and have come faster than blocks lately took them. Every node sees all lanes' batches, so all agree. Or when a node's own lane does not keep up for 1 s, or a payment has waited 4 s |
 | It ends | When the node's credit is not used up | The same, once the network's is not either. A validator that has synced begins in it |
 | Sending in an overload | At once | At an even pace: the credit in seven eighths of two blocks' time |
-| The rate behind the credit | That of three blocks | It falls by at most an eighth a block. In a jam it is a mean of about eight blocks |
+| The rate behind the credit | That of three blocks | It falls by at most an eighth a block. While blocks leave batches out it is a mean of about eight blocks |
 | While blocks leave batches out | | The credit is a quarter less |
 | A lane's window, with relays | 4 MB for all copies, or twice what it had carried | Its own limit, unless its links have shown a fault. Carriers could not send what they had accepted |
 | A peer's passes go again | A block after they were due | When its link closes, or it has missed a cut and its votes |
@@ -56,4 +56,5 @@ The figures are the p99 of what nodes held in `overload --validators 6 --rate 11
 | A running mean alone | 1.9; 2.3; 2.2 |
 
 Each node's share of three blocks swings widely, so the highest figures of all nodes added up to twice the chain's rate. But a mean alone grows slowly: an overload still showed eight blocks after its end.
-So the mean serves only while blocks are late or leave batches out.
+It also served while blocks were merely late, as in the figures above, but a busy node's credit then grew by only 4% a block.
+So it serves only while blocks leave batches out.

@@ -216,7 +216,7 @@ impl Credit {
             [|it: &Taken| it.own, |it: &Taken| it.all].map(|of| recent().map(of).sum::<Load>());
         self.overloaded_blocks =
             if self.pressure == Pressure::Calm { 0 } else { self.overloaded_blocks + 1 };
-        let is_jammed = took.mul_f64(USED_UP) > wait || recent().any(|it| it.has_leftovers);
+        let is_jammed = recent().any(|it| it.has_leftovers);
         match cycle.filter(|_| is_jammed && self.overloaded_blocks > count) {
             Some(cycle) => {
                 self.rates.blend([block.own, block.all], cycle.min(self.longest), block_time)

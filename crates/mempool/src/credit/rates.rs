@@ -26,7 +26,7 @@ impl Rates {
         self.raise(held, took);
     }
 
-    /// Takes in one block of an overload. The rates then follow from the credit, and would swing with it if
+    /// Takes in one block while batches queue. The rates then follow from the credit, and would swing with it if
     /// a few blocks decided them.
     pub fn blend(&mut self, held: [Load; 2], took: Duration, block_time: Duration) {
         self.block = [0, 1].map(|it| self.block[it].times(FADING) + held[it].times(1.0 - FADING));
