@@ -30,6 +30,9 @@ An answer names its message by a `MsgId` of 35 characters, and any copy must fin
 The price is the other direction. The entry of a hold's end does not say where the hold began, and the inbox's pacs.002 must name that. A copy that has seen the hold remembers it. Any other reads the statement backwards.
 A sender could make that search long with a hold that expires after days. But an expiry's id gives the hold's height, so only the bank's own late answers cause a search.
 
+A run against a node that really prunes showed what the relay in our tests had hidden. A page of the statement must reach back to an earlier entry, so a node gives none for an account's first block after those that it has pruned.
+A reader with a cursor has the running hash, and is served. But another copy could not answer a quiet bank's newest message. Inclusion is enough for that, so the route of the envelopes now also gives their receipts on request.
+
 ## The register
 
 A register counts only as current state. A read for each message would add the read barrier to every transfer, and the register of a thousand banks has 1.3 MB.

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{
-    EnvelopeProof, Fact, Header, Height, Inclusion, LogFact, Rejection, StateSummary,
+    EnvelopeProof, Fact, Header, Height, Inclusion, LogFact, Receipt, Rejection, StateSummary,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
@@ -42,6 +42,9 @@ impl FactProofs {
 pub struct EnvelopeQuery {
     /// The block that has the messages, as the account's statement gives it.
     pub height: Height,
+    /// Also give the receipts of the messages that it has received.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub receipts: bool,
 }
 
 /// The envelopes of one block that one account has sent or received.
@@ -49,12 +52,18 @@ pub struct EnvelopeQuery {
 pub struct Envelopes {
     pub header: Header,
     pub proofs: Vec<EnvelopeProof>,
+    /// Empty unless they were asked for.
+    pub receipts: Vec<Receipt>,
 }
 
 impl Envelopes {
     /// Checks that its header commits to each. Evidence for that header completes the proofs, and
     /// only the account's statement shows that none is missing.
     pub fn check(&self) -> Result<(), Rejection> {
-        self.proofs.iter().try_for_each(|proof| proof.check(&self.header))
+        self.proofs.iter().try_for_each(|proof| proof.check(&self.header))?;
+        self.receipts.iter().try_for_each(|receipt| match receipt.header == self.header {
+            true => receipt.check_inclusion(),
+            false => Err(Rejection::Contents),
+        })
     }
 }

@@ -116,7 +116,11 @@ impl Node {
 
     /// The sealed messages that `account` has sent or received at `height`, unverified.
     pub async fn envelopes(&self, account: AccountId, height: Height) -> Result<Envelopes> {
-        self.get_long_binary(&fill(paths::ENVELOPES, account), &EnvelopeQuery { height }).await
+        self.get_long_binary(
+            &fill(paths::ENVELOPES, account),
+            &EnvelopeQuery { height, receipts: false },
+        )
+        .await
     }
 
     pub async fn account(&self, id: AccountId) -> Result<AccountRecord> {

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use keyturn_api::ErrorCode;
-use keyturn_chain::{AccountId, Envelope, Fact, Height, LogFact};
+use keyturn_api::paths::{self, fill};
+use keyturn_api::{EnvelopeQuery, Envelopes, ErrorCode};
+use keyturn_chain::{AccountId, Action, Entry, Envelope, Fact, Height, LogFact, Receipt, Transfer};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -64,6 +65,41 @@ impl Light {
             }
             self.confirm(&node, &answer.header, Duration::ZERO).await?;
             Ok(answer.proofs.into_iter().map(|it| it.envelope).collect())
+        };
+        self.read_known(read).await
+    }
+
+    /// The entries of messages that `account` has received at `height`, from the first node that shows one
+    /// that `is_wanted`. They have no balances, and nothing proves that they are all.
+    ///
+    /// It needs only that block. A page of the statement also needs the account's entry before it.
+    pub async fn received_at(
+        &self,
+        account: AccountId,
+        height: Height,
+        is_wanted: impl Fn(&Entry) -> bool,
+    ) -> Result<Vec<Entry>> {
+        let read = async |node: Node| {
+            let (path, query) =
+                (fill(paths::ENVELOPES, account), EnvelopeQuery { height, receipts: true });
+            let answer: Envelopes = node.get_long_binary(&path, &query).await?;
+            answer.check().map_err(|cause| node.bad_answer(cause))?;
+            let mut entries = Vec::new();
+            for Receipt { transfer: Transfer { order, .. }, position, outcome, .. } in
+                &answer.receipts
+            {
+                let all = Entry::of_transfer(height, *position, (order.id(), order), *outcome);
+                let own = all.filter(|(owner, it)| *owner == account && !it.role.is_senders());
+                entries.extend(
+                    own.map(|it| it.1).filter(|_| matches!(order.action, Action::Message(_))),
+                );
+            }
+            entries.sort_by_key(|it| it.position);
+            entries.dedup();
+            if answer.header.height != height || !entries.iter().any(&is_wanted) {
+                return Err(node.lacks(ErrorCode::Pruned, "it shows no such message"));
+            }
+            self.confirm(&node, &answer.header, Duration::ZERO).await.map(|()| entries)
         };
         self.read_known(read).await
     }

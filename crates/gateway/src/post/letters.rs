@@ -3,10 +3,11 @@
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
-use keyturn_chain::{Entry, Envelope, Height, Opener, Role};
+use keyturn_chain::{Entry, Envelope, Height, Opener};
 use keyturn_client::Error;
 use keyturn_iso20022::{Ids, Plaintext, Received, Recipient};
 
+use super::past::Entries;
 use super::{Once, Post, Reader, commitment};
 
 /// The envelopes for this account in one block.
@@ -22,29 +23,41 @@ pub struct Gist {
     pub definition: String,
 }
 
+fn positions(entries: &[Entry]) -> impl Iterator<Item = u32> {
+    entries.iter().filter(|it| commitment(it).is_some()).map(|it| it.position)
+}
+
 impl Post {
-    /// Those of the committed block at `height`.
-    pub async fn letters(&self, height: Height) -> Result<Once<Letters>, Error> {
-        let read = async || {
-            let entries = self.entries_at(height).await?;
-            let messages =
-                entries.iter().filter(|it| it.role != Role::Debtor && commitment(it).is_some());
-            let positions = Vec::from_iter(messages.map(|it| it.position));
-            let _turn = self.reads.acquire().await;
-            let all = Box::pin(self.light.envelopes(self.account, height, &positions)).await?;
-            let (mut places, mut bytes) = (HashMap::new(), 0);
-            for (place, Envelope { capsule, letters }) in all.iter().enumerate() {
-                places.extend(letters.iter().map(|it| (it.0, place)));
-                bytes += capsule.encapsulation.len();
-                bytes += letters.iter().map(|it| 64 + it.1.len()).sum::<usize>();
-            }
-            self.letters.lock().weigh(bytes);
-            let envelopes = all.into_iter().map(|it| (it, OnceLock::new())).collect();
-            Ok::<_, Error>(Letters { envelopes, places })
+    /// Those of the block at `height`, with at least the messages among its `entries`.
+    pub async fn letters(&self, height: Height, entries: &[Entry]) -> Result<Once<Letters>, Error> {
+        let read_all = async || {
+            let (Entries::All(all) | Entries::Shown(all)) = self.entries_at(height).await?;
+            self.read_letters(height, &all).await
         };
         let cell = self.letters.lock().get_or_default(height);
-        cell.get_or_try_init(read).await?;
-        Ok(cell)
+        let Letters { places, .. } = cell.get_or_try_init(read_all).await?;
+        match positions(entries).all(|it| places.contains_key(&it)) {
+            true => Ok(cell),
+            false => Ok(Arc::new(self.read_letters(height, entries).await?.into())),
+        }
+    }
+
+    async fn read_letters(&self, height: Height, entries: &[Entry]) -> Result<Letters, Error> {
+        let (positions, _turn) = (Vec::from_iter(positions(entries)), self.reads.acquire().await);
+        let all = Box::pin(self.light.envelopes(self.account, height, &positions)).await?;
+        let (mut places, mut bytes) = (HashMap::new(), 0);
+        for (place, Envelope { capsule, letters }) in all.iter().enumerate() {
+            places.extend(letters.iter().map(|it| (it.0, place)));
+            bytes += capsule.encapsulation.len();
+            bytes += letters.iter().map(|it| 64 + it.1.len()).sum::<usize>();
+        }
+        self.letters.lock().weigh(bytes);
+        Ok(Letters { envelopes: all.into_iter().map(|it| (it, OnceLock::new())).collect(), places })
+    }
+
+    /// The letters that have the message which `entry` is of.
+    pub async fn letters_with(&self, entry: &Entry) -> Result<Once<Letters>, Error> {
+        self.letters(entry.height, std::slice::from_ref(entry)).await
     }
 
     /// `letters` are those of its block. An error is the message's problem.
@@ -93,7 +106,7 @@ impl Post {
         let known = self.gists.lock().get(&self.id_of(entry));
         Ok(match known {
             Some(gist) => Ok(gist),
-            None => self.read(&self.letters(entry.height).await?, entry, reader).map(|it| it.1),
+            None => self.read(&self.letters_with(entry).await?, entry, reader).map(|it| it.1),
         })
     }
 }

@@ -47,7 +47,7 @@ impl Post {
             self.remember(&block);
             let has_letters = block.entries.iter().any(|it| commitment(it).is_some());
             let letters = match has_letters {
-                true => Some(self.letters(block.before.next).await),
+                true => Some(self.letters(block.before.next, &block.entries).await),
                 false => None,
             };
             (block, letters)

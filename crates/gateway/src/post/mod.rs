@@ -51,7 +51,7 @@ pub struct Post {
     logged: LoggedEnds,
     /// The entries that made holds for this account, by their sender and reference.
     holds: Arc<Mutex<Recent<(AccountId, Reference), Entry>>>,
-    blocks: Mutex<Recent<Height, Once<Arc<[Entry]>>>>,
+    blocks: Mutex<Recent<Height, Once<past::Entries>>>,
     letters: Mutex<Recent<Height, Once<Letters>>>,
     gists: Mutex<Recent<MessageId, Arc<Gist>>>,
     reads: Semaphore,

@@ -14,6 +14,15 @@ use super::{Block, MessageId, Post, ROLES, Recent, commitment, pledge};
 const FIRST_SPAN: u64 = 32;
 const MOST_SPAN: u64 = 4096;
 
+/// The account's entries of one block.
+#[derive(Clone)]
+pub(super) enum Entries {
+    All(Arc<[Entry]>),
+    /// The messages that one node has shown. A node gives no statement of the account's first block after
+    /// those that it has pruned, which for a quiet bank can be the newest.
+    Shown(Arc<[Entry]>),
+}
+
 pub(super) fn note_holds(holds: &Mutex<Recent<(AccountId, Reference), Entry>>, entries: &[Entry]) {
     let mut holds = holds.lock();
     for entry in entries.iter().filter(|it| is_lasting_hold(it)) {
@@ -23,6 +32,11 @@ pub(super) fn note_holds(holds: &Mutex<Recent<(AccountId, Reference), Entry>>, e
 
 fn is_lasting_hold(entry: &Entry) -> bool {
     (entry.role, entry.outcome) == (Role::Creditor, Outcome::Held) && entry.details.is_none()
+}
+
+fn is_ended_by(hold: &Entry, end: &Entry) -> bool {
+    (hold.counterparty, hold.reference) == (end.counterparty, end.reference)
+        && is_lasting_hold(hold)
 }
 
 impl Post {
@@ -41,33 +55,62 @@ impl Post {
 
     pub(super) fn remember(&self, block: &Block) {
         let mut blocks = self.blocks.lock();
-        if blocks.get_or_default(block.before.next).set(block.entries.clone()).is_ok() {
+        if blocks.get_or_default(block.before.next).set(Entries::All(block.entries.clone())).is_ok()
+        {
             blocks.weigh(block.entries.len());
         }
     }
 
-    /// The account's entries of the committed block at `height`.
-    pub async fn entries_at(&self, height: Height) -> Result<Arc<[Entry]>, Error> {
+    /// Those of the committed block at `height`.
+    pub(super) async fn entries_at(&self, height: Height) -> Result<Entries, Error> {
         if let Some(entries) = self.feed.peek(|it| Some(it.at(height)?.entries.clone())) {
-            return Ok(entries);
+            return Ok(Entries::All(entries));
         }
         let read = async || {
-            let page = self.page(self.light.cursor(self.account, height), height).await?;
-            let block = page.and_then(|(mut blocks, _)| blocks.pop());
-            let entries = block.map_or_else(Arc::default, |it| it.entries.clone());
-            self.blocks.lock().weigh(entries.len());
+            let entries = match self.page(self.light.cursor(self.account, height), height).await {
+                Err(error) if error.is_pruned() => {
+                    Entries::Shown(self.shown(height, |_| true).await?.into())
+                }
+                page => {
+                    let block = page?.and_then(|(mut blocks, _)| blocks.pop());
+                    Entries::All(block.map_or_else(Arc::default, |it| it.entries.clone()))
+                }
+            };
+            let (Entries::All(all) | Entries::Shown(all)) = &entries;
+            self.blocks.lock().weigh(all.len());
             Ok(entries)
         };
         let cell = self.blocks.lock().get_or_default(height);
         cell.get_or_try_init(read).await.cloned()
     }
 
+    async fn shown(
+        &self,
+        height: Height,
+        is_wanted: impl Fn(&Entry) -> bool,
+    ) -> Result<Vec<Entry>, Error> {
+        let _turn = self.reads.acquire().await;
+        Box::pin(self.light.received_at(self.account, height, is_wanted)).await
+    }
+
+    /// `None` if the statement proves that the block at `height` has no entry that `is_wanted`.
+    async fn entry_at(
+        &self,
+        height: Height,
+        is_wanted: impl Fn(&Entry) -> bool,
+    ) -> Result<Option<Entry>, Error> {
+        let find = |entries: &[Entry]| entries.iter().find(|it| is_wanted(it)).cloned();
+        Ok(match self.entries_at(height).await? {
+            Entries::All(entries) => find(&entries),
+            Entries::Shown(entries) if let Some(entry) = find(&entries) => Some(entry),
+            Entries::Shown(_) => find(&self.shown(height, &is_wanted).await?),
+        })
+    }
+
     /// The entry that the inbox lists as `id`. `None` if the statement proves that there is none.
     pub async fn find(&self, id: MessageId) -> Result<Option<Entry>, Error> {
-        let entries = self.entries_at(id.height()).await?;
-        let from = entries.partition_point(|it| it.position < id.position());
-        let mut here = entries[from..].iter().take_while(|it| it.position == id.position());
-        Ok(here.find(|it| it.role != Role::Debtor).cloned())
+        self.entry_at(id.height(), |it| it.position == id.position() && it.role != Role::Debtor)
+            .await
     }
 
     /// The entry of the credit transfer that `entry` ends, if it ends one. None is below the height `since`.
@@ -93,18 +136,12 @@ impl Post {
         Ok(hold.filter(|it| commitment(it).is_some()))
     }
 
-    fn hold_among(entries: &[Entry], end: &Entry) -> Option<Entry> {
-        let is_ended =
-            |it: &&Entry| (it.counterparty, it.reference) == (end.counterparty, end.reference);
-        entries.iter().filter(is_ended).find(|it| is_lasting_hold(it)).cloned()
-    }
-
     /// An expiry's id tells when a credit transfer began. So no sender can cause a long search.
     async fn expired_hold(&self, end: &Entry, since: Height) -> Result<Option<Entry>, Error> {
         let life = Hold::max_blocks(self.light.genesis().window_blocks);
         let heights = [life, 2 * life].map(|it| end.transfer.last_valid().back(it));
         for height in heights.into_iter().filter(|it| (since..=end.height).contains(it)) {
-            if let Some(hold) = Self::hold_among(&self.entries_at(height).await?, end) {
+            if let Some(hold) = self.entry_at(height, |it| is_ended_by(it, end)).await? {
                 return Ok(Some(hold));
             }
         }
@@ -139,6 +176,9 @@ impl Post {
                 Ok(None) => (above, span) = (from, most.min(2 * span)),
                 // The hold may lie just above the blocks that are pruned.
                 Err(error) if error.is_pruned() && span > 1 => (span, most) = (span / 2, span / 2),
+                Err(error) if error.is_pruned() => {
+                    return self.entry_at(from, |it| is_ended_by(it, end)).await;
+                }
                 found => return found,
             }
         }
@@ -153,8 +193,9 @@ impl Post {
     ) -> Result<Option<Entry>, Error> {
         let (mut cursor, mut found) = (self.light.cursor(self.account, from), None);
         while let Some((blocks, next)) = self.page(cursor, to).await? {
-            found =
-                found.or_else(|| blocks.iter().find_map(|it| Self::hold_among(&it.entries, end)));
+            found = found.or_else(|| {
+                blocks.iter().flat_map(|it| &*it.entries).find(|it| is_ended_by(it, end)).cloned()
+            });
             cursor = next;
         }
         Ok(found)

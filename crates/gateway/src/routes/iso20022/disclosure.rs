@@ -32,7 +32,7 @@ pub async fn received(
         let reader = app.reader_of(app.gateway.messaging.members.now(app.light()).await?).await?;
         let entry = app.post.find(id).await?.ok_or_else(unknown)?;
         let commitment = commitment(&entry).ok_or_else(unknown)?;
-        let plaintext = app.post.unseal(&app.post.letters(entry.height).await?, &entry, &reader);
+        let plaintext = app.post.unseal(&app.post.letters_with(&entry).await?, &entry, &reader);
         let unproved = |problem| Refusal::new(409, "unreadable", problem);
         let plaintext = plaintext.map_err(unproved)?;
         let content = plaintext.content().map_err(|cause| unproved(cause.to_string()))?;

@@ -7,6 +7,7 @@ use axum::extract::State;
 use keyturn_api::limits::MAX_REFERENCES;
 use keyturn_api::{BINARY, EnvelopeQuery, Envelopes, paths};
 use keyturn_chain::{AccountId, Action, Envelope, EnvelopeProof, Fact, decode, encode};
+use keyturn_storage::receipt_at;
 use keyturn_store::ChainStore;
 
 use super::transfers::require_at_most;
@@ -62,7 +63,7 @@ pub async fn facts(
 )]
 pub async fn envelopes(
     Path(account): Path<AccountId>,
-    Query(EnvelopeQuery { height }): Query<EnvelopeQuery>,
+    Query(EnvelopeQuery { height, receipts }): Query<EnvelopeQuery>,
     State(app): State<Arc<App>>,
     blocks: HeldBlocks,
 ) -> Answer {
@@ -70,7 +71,8 @@ pub async fn envelopes(
     app.await_block(height).await;
     reader.require_committed("messages", height)?;
     let block = reader.block(height).await?;
-    let effort = Effort(block.body.enclosures.envelopes.len());
+    let effort =
+        if receipts { block.body.transfers.len() } else { block.body.enclosures.envelopes.len() };
     let prove = move |_: &ChainStore| {
         // All letters of an envelope have one sender and one receiver.
         let is_party = |envelope: &Envelope| {
@@ -82,7 +84,16 @@ pub async fn envelopes(
             })
         };
         let proofs = EnvelopeProof::in_body(&block.body, block.contents, is_party);
-        Ok(typed(BINARY, encode(&Envelopes { header: block.header.clone(), proofs })))
+        let is_received = |&position: &u32| {
+            let (transfer, outcome) = &block.body.transfers[position as usize];
+            matches!(&transfer.order.action, Action::Message(it) if it.receiver == account)
+                && !outcome.is_rejected()
+        };
+        let letters = proofs.iter().filter(|_| receipts).flat_map(|it| &it.envelope.letters);
+        let receipt =
+            |at| receipt_at(&block.header, &block.body, &block.contents, &block.levels, at);
+        let receipts = letters.map(|it| it.0).filter(is_received).filter_map(receipt).collect();
+        Ok(typed(BINARY, encode(&Envelopes { header: block.header.clone(), proofs, receipts })))
     };
-    Ok(reader.slowly(effort, prove).await?)
+    Ok(reader.slowly(Effort(effort), prove).await?)
 }

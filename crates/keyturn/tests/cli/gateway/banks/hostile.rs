@@ -122,6 +122,25 @@ fn a_message_that_no_node_gives_stops_the_inbox_until_it_is_skipped() {
     }
 }
 
+/// A node that has pruned an account's last entry gives no statement of its next block.
+#[test]
+fn any_copy_answers_and_lists_the_first_transfer_after_its_banks_entries_were_pruned() {
+    let town = Town::new();
+    let [alder, birch] = town.both();
+    std::thread::scope(|scope| {
+        let payer = scope.spawn(|| alder.send(&transfer(1)));
+        let ([message], between) = (birch.receive(), birch.cursor.lock().clone());
+        let block = u64::from_str_radix(&message["id"].as_str().unwrap()[..16], 16).unwrap();
+        let pruning = Relay::new(api(&town.net, 0), "statement", Fault::PrunedBelow(block + 1));
+        let copy = || town.gateway(1, &format!("--node {}", pruning.url));
+        assert_eq!(
+            [copy().send(&answer(&message["id"], ACCEPT)), payer.join().unwrap()],
+            ["ACSC"; 2]
+        );
+        assert_eq!(copy().page(&format!("cursor={between}")), birch.receive::<1>());
+    });
+}
+
 #[test]
 fn pruned_blocks_stop_the_inbox_until_they_are_skipped_and_later_messages_follow() {
     let town = Town::new();

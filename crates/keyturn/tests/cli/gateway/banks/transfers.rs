@@ -106,6 +106,37 @@ fn an_end_finds_its_message_at_a_copy_that_starts_between_the_two() {
 }
 
 #[test]
+fn a_cursor_within_a_block_misses_and_repeats_nothing_and_one_report_answers_all() {
+    let town = Town::new();
+    let ([alder, birch], copy) = (town.both(), town.gateway(1, ""));
+    // Each is so long that few fill an answer, and packs so well that all fit one dispatch.
+    let long = format!(
+        "<SplmtryData><Envlp><a>{}</a></Envlp></SplmtryData></CdtTrfTxInf>",
+        "a".repeat(100_000)
+    );
+    let xml =
+        transfers(&Vec::from_iter((0..100).map(|it| (it, "1")))).replace("</CdtTrfTxInf>", &long);
+    std::thread::scope(|scope| {
+        let payer = scope.spawn(|| until("it has a status", || alder.post(&xml).0 == 200));
+        let (mut ids, mut cursors) = (Vec::new(), vec![birch.cursor.lock().clone()]);
+        while ids.len() < 100 {
+            let (bank, cursor) = ([&birch, &copy][cursors.len() % 2], cursors.last().unwrap());
+            ids.extend(
+                bank.page(&format!("cursor={cursor}&wait=30")).iter().map(|it| it["id"].clone()),
+            );
+            cursors.push(bank.cursor.lock().clone());
+        }
+        assert!(cursors.iter().any(|it| it.contains('.')), "{cursors:?}");
+        assert!(ids.len() == 100 && ids.is_sorted_by(|one, next| one.as_str() < next.as_str()));
+        let each = ids.iter().map(|id| format!("<TxInfAndSts>{}{ACCEPT}</TxInfAndSts>", about(id)));
+        let all = document("pacs.002.001.10", "FIToFIPmtStsRpt", &String::from_iter(each));
+        assert_eq!(copy.send(&all), ["ACSC"; 100].join(" "));
+        payer.join().unwrap();
+    });
+    assert_eq!(town.paid(), 10_000);
+}
+
+#[test]
 fn a_running_gateway_follows_the_register() {
     let town = Town::new();
     let ([alder, birch], sandbox) = (town.both(), &town.sandbox);
