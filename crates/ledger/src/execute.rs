@@ -56,6 +56,13 @@ struct Unlisted {
     subtrees: Subtrees,
 }
 
+/// What [`State::expect`] needs of an execution.
+#[derive(Debug, Clone)]
+pub struct Expected {
+    from: Hash,
+    references: references::Change,
+}
+
 /// All that a block changes.
 #[derive(Debug, Clone)]
 pub(crate) struct Changes {
@@ -108,6 +115,11 @@ impl Execution {
 
     pub fn time_ms(&self) -> u64 {
         self.transition.changes.clock.time_ms()
+    }
+
+    pub fn expected(&self) -> Expected {
+        let Transition { from, changes, .. } = &self.transition;
+        Expected { from: *from, references: changes.references.clone() }
     }
 
     /// The committee of the height after the block's.
@@ -325,6 +337,14 @@ impl State {
         (Arc::make_mut(body).clock_ms, contents.clock_ms) = (clock_ms, clock_ms);
         (transition.summary.clock, transition.changes.clock) = (clock.digest(), clock);
         Some(execution)
+    }
+
+    /// Does ahead of time much of the work of applying a block that will probably commit. The state stays
+    /// the same, and can apply any other. A block of another state is ignored.
+    pub fn expect(&mut self, Expected { from, references }: &Expected) {
+        if *from == self.root() {
+            self.references.index_ahead(references);
+        }
     }
 
     /// Moves past a block.

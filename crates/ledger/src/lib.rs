@@ -47,7 +47,7 @@ pub use batch::{Batch, Bundle};
 pub use block::{BatchRef, Block};
 pub use clock::{Clock, MAX_STEP_MS, RECENT_CLOCKS};
 pub use deferred::Redo;
-pub use execute::{Concluded, Execution};
+pub use execute::{Concluded, Execution, Expected};
 pub use keyturn_chain::Place;
 pub use log::Log;
 pub use lookup::{Answer, Lagging, MemoryIndex, Query};

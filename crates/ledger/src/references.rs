@@ -10,6 +10,7 @@ use keyturn_chain::{Height, LogKey, Place};
 use keyturn_crypto::{Domain, Hash};
 
 use crate::index::Index;
+use crate::parallel;
 use crate::sieve::{self, Sieve};
 
 /// The most references in one run, and in one chunk of a snapshot.
@@ -88,7 +89,16 @@ impl Stamp {
     }
 }
 
-/// The index knows a reference by a serial number, which wraps long after it is released.
+/// The references of a block that has not committed, which are in the index already.
+#[derive(Debug, Clone)]
+struct Ahead {
+    change: Change,
+    added: Sieve,
+}
+
+/// The index knows a reference by a serial number, which wraps long after it is released. It may also
+/// have those of the next block and those that the last one has released, so that changing it need not
+/// lie between a certificate and the next height. Only the runs say what is held.
 #[derive(Debug, Clone)]
 pub struct References {
     /// Oldest first, each with the serial number of its first reference.
@@ -99,10 +109,20 @@ pub struct References {
     stamp: Stamp,
     /// The stamp before the last block, and the references that it has added.
     last_block: Option<(Stamp, Sieve)>,
+    ahead: Option<Ahead>,
+    /// As `runs` had them. They are still in the index.
+    released: Vec<(u32, Run)>,
 }
 
 fn serials(first: u32) -> impl Iterator<Item = u32> {
     (0..).map(move |offset| first.wrapping_add(offset))
+}
+
+/// Each of `runs` with the serial number of its first reference.
+fn numbered(first: u32, runs: Vec<Run>) -> impl Iterator<Item = (u32, Run)> {
+    runs.into_iter().scan(first, |next, run| {
+        Some((std::mem::replace(next, next.wrapping_add(run.digest.count)), run))
+    })
 }
 
 impl References {
@@ -125,6 +145,8 @@ impl References {
             span,
             stamp: Stamp::new(),
             last_block: None,
+            ahead: None,
+            released: Vec::new(),
         };
         runs.into_iter().for_each(|run| references.push(run));
         references
@@ -167,11 +189,9 @@ impl References {
     /// The transfer that used `held`.
     #[inline]
     pub fn find(&self, held: &LogKey) -> Option<Place> {
-        let holds_it = |serial| {
-            let (run, offset) = self.locate(serial);
-            run.held[offset as usize] == *held
-        };
-        let (run, offset) = self.locate(self.index.find(held, holds_it)?);
+        let holds_it =
+            |serial| self.locate(serial).is_some_and(|(run, at)| run.held[at as usize] == *held);
+        let (run, offset) = self.locate(self.index.find(held, holds_it)?)?;
         Some(Place { position: run.digest.first.position + offset, ..run.digest.first })
     }
 
@@ -206,18 +226,37 @@ impl References {
         Change { released_runs: released.len(), added, span }
     }
 
-    pub fn apply(&mut self, change: Change) {
-        let mut added = Sieve::with_capacity(change.added.iter().map(|run| run.held.len()).sum());
-        let each = change.added.iter().flat_map(|run| run.held.iter());
-        each.for_each(|held| _ = added.insert(sieve::mark(held)));
-        self.last_block = Some((std::mem::replace(&mut self.stamp, Stamp::new()), added));
-        for (first, run) in self.runs.drain(..change.released_runs) {
+    /// Does most of the work of [`Self::apply`], and changes nothing that it holds.
+    pub fn index_ahead(&mut self, change: &Change) {
+        if self.ahead.as_ref().is_some_and(|ahead| ahead.change.span == change.span) {
+            return;
+        }
+        let wrong = self.ahead.take().map(|ahead| ahead.change.added).unwrap_or_default();
+        for (first, run) in self.released.drain(..).chain(numbered(self.next_serial, wrong)) {
             self.index.remove_all(run.held.iter().zip(serials(first)));
         }
-        for run in change.added {
-            self.index.insert_all(run.held.iter().zip(serials(self.next_serial)));
-            self.push(run);
-        }
+        let count = change.added.iter().map(|run| run.held.len()).sum();
+        let insert = || {
+            for (first, run) in numbered(self.next_serial, change.added.clone()) {
+                self.index.insert_all(run.held.iter().zip(serials(first)));
+            }
+        };
+        let sift = || {
+            let mut added = Sieve::with_capacity(count);
+            let each = change.added.iter().flat_map(|run| run.held.iter());
+            each.for_each(|held| _ = added.insert(sieve::mark(held)));
+            added
+        };
+        let ((), added) = parallel::join(count, insert, sift);
+        self.ahead = Some(Ahead { change: change.clone(), added });
+    }
+
+    pub fn apply(&mut self, change: Change) {
+        self.index_ahead(&change);
+        let Ahead { added, .. } = self.ahead.take().expect("it has just been indexed");
+        self.last_block = Some((std::mem::replace(&mut self.stamp, Stamp::new()), added));
+        self.released.extend(self.runs.drain(..change.released_runs));
+        change.added.into_iter().for_each(|run| self.push(run));
         self.span = change.span;
     }
 
@@ -227,12 +266,12 @@ impl References {
         self.runs.push_back((first, run));
     }
 
-    /// The run of a reference that is held, and its offset there.
-    fn locate(&self, serial: u32) -> (&Run, u32) {
+    /// The run of a reference and its offset there, if it is held.
+    fn locate(&self, serial: u32) -> Option<(&Run, u32)> {
         let age = |serial: u32| self.next_serial.wrapping_sub(serial);
         let after = self.runs.partition_point(|(first, _)| age(*first) >= age(serial));
-        let (first, run) = &self.runs[after - 1];
-        (run, serial.wrapping_sub(*first))
+        let (first, run) = &self.runs[after.checked_sub(1).filter(|_| age(serial) > 0)?];
+        Some((run, serial.wrapping_sub(*first)))
     }
 }
 
@@ -241,6 +280,7 @@ mod tests {
     use std::ops::Range;
 
     use keyturn_chain::Reference;
+    use rand::prelude::*;
 
     use super::*;
 
@@ -250,6 +290,37 @@ mod tests {
             reference: Reference(u128::from(9 * height + at).to_le_bytes()),
         };
         Run::new(Place { height: Height(height), position: 0 }, &Vec::from_iter((0..9).map(key)))
+    }
+
+    #[test]
+    fn indexing_ahead_changes_nothing_that_is_held_whichever_block_then_commits() {
+        const WINDOW: u64 = 3;
+        let mut rng = StdRng::seed_from_u64(1);
+        let all = Vec::from_iter((0..12).flat_map(|height| run(height, 0).held.to_vec()));
+        let (mut references, mut model) = (References::new(Hash::default(), vec![]), Vec::new());
+        for height in (1..200).map(Height) {
+            let free = all.iter().filter(|key| model.iter().all(|(held, _)| held != *key));
+            let free = Vec::from_iter(free.copied());
+            let blocks: [Vec<_>; 3] = [0, 5, 9].map(|most| {
+                let count = rng.random_range(0..=most);
+                free.sample(&mut rng, count).copied().collect()
+            });
+            let changes = blocks.each_ref().map(|used| references.change(height, WINDOW, used));
+            for _ in 0..rng.random_range(0..4) {
+                references.index_ahead(changes.choose(&mut rng).unwrap());
+                let place = |key| model.iter().find(|(held, _)| held == key).map(|it| it.1);
+                assert!(all.iter().all(|key| references.find(key) == place(key)));
+            }
+            let chosen = rng.random_range(0..3);
+            references.apply(changes[chosen].clone());
+            model.retain(|(_, place): &(_, Place)| place.height + WINDOW > height);
+            let places = (0..).map(|position| Place { height, position });
+            model.extend(blocks[chosen].iter().copied().zip(places));
+            assert_eq!(all.iter().filter_map(|key| references.find(key)).count(), model.len());
+        }
+        // Nothing stays behind in the index.
+        (200..205).for_each(|at| references.apply(references.change(Height(at), WINDOW, &[])));
+        assert!(references.index.guesses(all.iter()).iter().all(Option::is_none));
     }
 
     #[test]

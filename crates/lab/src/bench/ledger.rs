@@ -72,6 +72,8 @@ struct Figures {
     execute_us: f64,
     /// To make the body, once the vote is on its way.
     list_us: f64,
+    /// To index the block's references, while it is voted on.
+    expect_us: f64,
     /// To encode the batches and the body for the disk.
     encode_us: f64,
     /// To change the state, and free the block's memory.
@@ -175,7 +177,7 @@ impl Bench {
             self.open_dated(&mut state, &mut history)?;
         }
         let mut rng = StdRng::seed_from_u64(self.args.seed);
-        let (mut steps, mut tip, mut body_bytes) = ([const { Vec::new() }; 8], None, 0);
+        let (mut steps, mut tip, mut body_bytes) = ([const { Vec::new() }; 9], None, 0);
         let mut uncommitted = None;
         for _ in 0..self.args.blocks {
             let sent = self.batches(&state, &mut rng)?;
@@ -209,10 +211,20 @@ impl Bench {
             });
             let (replayed, replay) = self.time(|| state.replay(&header, block.body.clone()));
             replayed?;
+            let ((), expect) = self.time(|| state.expect(&block.expected()));
             uncommitted = Some(block);
             let ((), free) = self.time(|| drop((batches, pre_verified)));
-            let times =
-                [receive, pre_verify, gate_again, execute, list, encoding, apply + free, replay];
+            let times = [
+                receive,
+                pre_verify,
+                gate_again,
+                execute,
+                list,
+                expect,
+                encoding,
+                apply + free,
+                replay,
+            ];
             steps.iter_mut().zip(times).for_each(|(all, ms)| all.push(ms));
             history.push(header.hash());
             tip = Some(header);
@@ -227,6 +239,7 @@ impl Bench {
             gate_again_us,
             execute_us,
             list_us,
+            expect_us,
             encode_us,
             apply_us,
             replay_us,
@@ -242,12 +255,13 @@ impl Bench {
             gate_again_us: round(gate_again_us),
             execute_us: round(execute_us),
             list_us: round(list_us),
+            expect_us: round(expect_us),
             encode_us: round(encode_us),
             apply_us: round(apply_us),
             replay_us: round(replay_us),
             transfers_per_s: (1e6 / (all_us.iter().sum::<f64>() - replay_us)).round(),
             body_bytes_a_payment: body_bytes / self.args.transfers as usize,
-            slowest_apply_ms: round(steps[6].last().copied().unwrap_or_default()),
+            slowest_apply_ms: round(steps[7].last().copied().unwrap_or_default()),
             rss_mb,
             snapshot_mb,
             freeze_ms: round(freeze_ms),

@@ -152,6 +152,8 @@ impl AppliedState {
         let loading = self.loading.take().expect("a load awaits the body");
         let step = loading.add_missed(chain, &mut self.snapshots, (&header, &hashed));
         chain.put_body(&header, body, contents)?;
+        let (held, ids) = (Arc::downgrade(body), hashed.ids().clone());
+        chain.storage.note_body_in_memory(height, held, ids, *contents);
         self.go_on(chain, step)?;
         Ok(snapshots::work(body))
     }

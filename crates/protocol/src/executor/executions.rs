@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use keyturn_chain::{Body, EpochCursor, Genesis, Height, Round};
 use keyturn_crypto::Hash;
-use keyturn_ledger::{Batch, Concluded, Execution, State};
+use keyturn_ledger::{Batch, Concluded, Execution, Expected, State};
 use keyturn_storage::ReferenceLog;
 
 use super::Now;
@@ -64,8 +64,9 @@ pub(super) struct Executions {
     awaits_expiring: bool,
     /// Of the open height, newest first.
     executions: VecDeque<Concluded>,
-    /// The body of a proposal that was just found valid, for the store to write during the votes.
-    pub valid_body: Option<(Height, Arc<Body>)>,
+    /// The body of a proposal that was just found valid, for the store to write during the votes, and what
+    /// the state can do for it meanwhile.
+    pub valid: Option<(Height, Arc<Body>, Expected)>,
 }
 
 impl Executions {
@@ -77,7 +78,7 @@ impl Executions {
             work: Vec::new(),
             awaits_expiring: false,
             executions: VecDeque::new(),
-            valid_body: None,
+            valid: None,
         }
     }
 
@@ -156,7 +157,7 @@ impl Executions {
                 out(executed(&block, verdict));
                 // The vote is on its way meanwhile.
                 let execution = execution.map(Concluded::finish);
-                self.valid_body = execution.as_ref().map(|it| (height, it.body.clone()));
+                self.valid = execution.as_ref().map(|it| (height, it.body.clone(), it.expected()));
                 execution.into_iter().for_each(|it| self.keep(it.into()));
             }
             (Work::Execute { block, .. }, Readiness::Wasteful) => {

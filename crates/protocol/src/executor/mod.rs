@@ -190,9 +190,11 @@ impl Executor {
         self.work_a_slice(now, &mut |done| out(Output::Done(done)));
         self.check_passes(out);
         self.hand_out_slices(out);
-        if let Some((height, body)) = self.executions.valid_body.take_if(|_| self.storing.is_none())
+        if let Some((height, body, expected)) =
+            self.executions.valid.take_if(|_| self.storing.is_none())
         {
             self.chain.storage.stage_body(height, body)?;
+            self.ledger().write().iter_mut().for_each(|applied| applied.state.expect(&expected));
         }
         if let Some((tip, me)) = self.announced.zip(self.settings.validator) {
             self.evidence.news(&self.chain, tip, me).map(Output::Done).into_iter().for_each(out);

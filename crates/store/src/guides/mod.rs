@@ -34,7 +34,8 @@ const STEP_BYTES: u64 = 8 << 20;
 const STEP_BLOCKS: usize = 4096;
 /// A start looks again at the guides of at most about this many blocks.
 const UNNOTED_BLOCKS: usize = 1024;
-const NEW_BODIES: usize = 16;
+/// More than a returning validator replays while its upkeep stands back.
+const NEW_BODIES: usize = 1024;
 
 #[derive(Debug)]
 pub(crate) struct Guides {
@@ -51,7 +52,7 @@ struct State {
     done: RangeSet<u64>,
     unnoted: usize,
     epochs_with_files: RangeSet<u64>,
-    /// The newest bodies, for as long as the node holds them anyway.
+    /// The contents of the newest bodies, and each for as long as the node holds it anyway.
     new: VecDeque<(Height, Weak<Body>, Contents)>,
 }
 
@@ -134,14 +135,14 @@ impl Guides {
             return Ok(0);
         }
         let new = self.state.lock().new.iter().find(|it| it.0 == height).cloned();
-        let (body, contents, read) = match new.and_then(|it| Some((it.1.upgrade()?, it.2))) {
-            Some((body, contents)) => (body, contents, 0),
+        let (body, read) = match new.as_ref().and_then(|it| it.1.upgrade()) {
+            Some(body) => (body, 0),
             None => {
                 let Some(bytes) = bodies.bytes(height)? else { return Ok(0) };
-                let body: Arc<Body> = Arc::new(decode(&bytes).map_err(damaged)?);
-                (body.clone(), body.contents(), bytes.len() as u64)
+                (Arc::<Body>::new(decode(&bytes).map_err(damaged)?), bytes.len() as u64)
             }
         };
+        let contents = new.map_or_else(|| body.contents(), |it| it.2);
         self.state.lock().epochs_with_files.insert(epoch..epoch + 1);
         self.files.append(epoch, height.0, &Guide { height, body: &body, contents })?;
         Ok(read)
