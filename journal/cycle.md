@@ -46,7 +46,22 @@ A relay also divides its gathering by its cores, and sends as soon as it has 256
 |---|---|
 | A dead leader was skipped after 1.3 to 2.4 s, since its timeout allows three times what the waiting batches cost | Nodes call it shortly before the plain timeout. Its vote thread answers whatever it has to do, so one that does not gets no time for work |
 | A node waited 600 ms for one slow relay, or 150 ms for the marks of far lanes, while its neighbours had prepared | **Early pulls:** once its batches have stopped coming for 30 ms, it may pull half as many as there are preparers. The lane is blamed only if its own copy never comes |
+| A node whose relay died after the prepare votes learned of the commit only by sync, 480 ms late. One stray skip had made it take that phase for complete | Skips of a prepared round no longer count there |
+| In the 42 blocks after a kill, nine had a dead leader. With no idle time left, each skip took 140 ms | Once a node has skipped a leader that sent nothing, the next leader's draft is built and executed while the skips travel |
 | A dead relay was given 300 ms | The cost in that wait is divided by the cores |
+
+The first form of that drafting proposed its block in a round that a lost certificate had opened with no skips. The core's assertion caught it, in one seed of 150.
+
+## On one core
+
+With a wave down, a column's last seven items never made a third of its nominal length, so they always waited for the relay's timer. A relay now sends as soon as it has all that its live members owe.
+And blocks of 250 ms have one tick while they are light, since the early one met the votes of the block before.
+
+| Predicted with 29% down: median ms | Prepare round | Commit round | Due to decided | Messages of batches a block |
+|---|---|---|---|---|
+| Blocks of 500 ms: before; after | 65; 60 | 70; 66 | 202; 192 | 77; 79 |
+| The same with one tick, which was not taken | 60 | 67 | 196 | 43 |
+| Blocks of 250 ms: before; after | 68; 61 | 78; 71 | 216; 205 | 111; 58 |
 
 ## What it gains
 

@@ -6,9 +6,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keyturn_chain::{Ballot, Round};
-use keyturn_lab::sim::{Effect, Group, Rule, Setup, Simulation, Thread};
+use keyturn_lab::sim::timed::{Name, Scenario};
+use keyturn_lab::sim::{Effect, Group, Kind, Rule, Setup, Simulation, Thread};
 use keyturn_protocol::{Consensus, Feed, Item, Message, Tuning};
 
+use crate::predictions::scenario;
 use crate::relays::{COLUMNS, FAULTY, VALIDATORS, column, is_bundle};
 use crate::{ALL, is_commit, items_in, relayed_votes, running_with, tap, vote_in};
 
@@ -199,4 +201,48 @@ fn with_a_stuck_leader(is_dead: bool) -> Round {
 #[test]
 fn a_dead_leader_gets_no_time_for_the_batches_that_wait_but_a_busy_one_does() {
     assert_eq!([true, false].map(with_a_stuck_leader), [Round(1), Round(0)]);
+}
+
+#[test]
+fn the_next_leader_drafts_while_the_skips_of_a_dead_one_travel() {
+    let mut network = running_with(1, Setup { outliers: false, ..Setup::new(7) });
+    network.run_until(network.height() + 4);
+    let (open, dead) = (network.height().next(), network.leader(Round(0)));
+    network.impose(Rule::new(ALL, ALL, Effect::Lag(ms(600))).of_kinds([Kind::Skip]));
+    network.kill(dead);
+    let sent = tap(&mut network);
+    network.run_for(ms(500));
+    let is_draft = |it: &Message| matches!(it, Message::Consensus(Consensus::Draft(it)) if it.round == Round(1));
+    assert!(sent.take().iter().any(is_draft));
+    assert_eq!(network.status((dead + 1) % 7).round, Round(0));
+    network.run_until(open);
+    assert_eq!(network.header_at(open).round, Round(1));
+}
+
+#[test]
+fn quick_light_blocks_with_relays_have_one_tick() {
+    let [usual, two] = [None, Some(2)].map(|ticks| {
+        let tuning = Tuning { ticks, ..Tuning::default() };
+        let prediction =
+            Scenario { block_ms: 250, tuning, ..scenario(Name::Calm, 64, 2) }.predict(1);
+        prediction.eras[0].sent_by_kind["batch"].0
+    });
+    assert!(usual < 0.7 * two, "{usual} messages of batches a block, and {two} with two ticks");
+}
+
+#[test]
+fn a_relay_that_dies_before_the_commit_votes_is_replaced_though_someone_has_skipped() {
+    let mut network = relaying(Tuning::default());
+    let relays = [1, 2].map(|column| relay_of(&mut network, 0, column));
+    let (open, leader) = (network.height().next(), network.leader(Round(0)));
+    let hasty = column(0).find(|id| *id != 0 && *id != leader).unwrap();
+    network.corrupt(hasty, []);
+    let skip = network.sign_as(hasty, crate::skip(open, 0)).unwrap();
+    network.transmit(hasty, 0, &Message::Consensus(Consensus::Vote(skip)));
+    for relay in relays {
+        network.impose(Rule::lose(relay, 0).only(has_commit));
+    }
+    let waited = network.wait_for(|it| it.height() >= open);
+    let lag = network.wait_for(|it| it.status(0).open_height > open);
+    assert!(lag < ms(60), "{lag:?} after {waited:?}");
 }

@@ -15,7 +15,7 @@ use crate::{Consensus, Feed};
 /// A message takes no further item once it is this long. With the longest item it then stays under the
 /// 4 MiB that every link takes.
 const FULL_BUNDLE_BYTES: usize = 1 << 20;
-/// A relay sends once it has gathered this part of its column's items.
+/// A relay sends once it has gathered this part of its column's items, or the last of them.
 const BUNDLES_A_PHASE: usize = 3;
 /// Or once it has so many bytes of batches. A longer message saves nothing, and leaves links idle meanwhile.
 const ENOUGH_BATCH_BYTES: usize = 256 << 10;
@@ -43,6 +43,8 @@ pub enum Haste {
 pub struct Subscribers {
     /// Whether the suite has a hash-based scheme.
     pub has_long_votes: bool,
+    /// How many of its column's members vote, this node among them.
+    pub live: usize,
     me: Option<ValidatorId>,
     columns: Columns,
     open: Height,
@@ -166,6 +168,7 @@ impl Subscribers {
             }
             held.statement_bytes = bytes;
         }
+        let is_first = held.items.iter().all(|it| it.phase() != phase);
         held.items.push(item.clone());
         self.batch_bytes += if phase.step == Step::Batch { item.bytes() } else { 0 };
         self.waiting.push(item);
@@ -173,10 +176,17 @@ impl Subscribers {
         let wait = match haste {
             _ if self.batch_bytes >= ENOUGH_BATCH_BYTES => Duration::ZERO,
             Haste::Spare => self.wait * BUNDLES_A_PHASE as u32,
+            Haste::Soon if is_first && self.origins_of(phase) == self.live => Duration::ZERO,
             Haste::Soon if self.needed * BUNDLES_A_PHASE < self.columns.length() => self.wait,
             Haste::Soon | Haste::AtOnce => Duration::ZERO,
         };
         self.due = Some(self.due.unwrap_or(Duration::MAX).min(now + wait));
+    }
+
+    fn origins_of(&self, phase: Phase) -> usize {
+        let of_height =
+            self.held.range((phase.height, ValidatorId(0))..(phase.height.next(), ValidatorId(0)));
+        of_height.filter(|(_, held)| held.items.iter().any(|it| it.phase() == phase)).count()
     }
 
     /// This node lacks this part of the weight for a quorum. Once that may all be waiting in relays, each

@@ -173,6 +173,17 @@ impl Context {
         self.tuning.heavy.unwrap_or(by_cost)
     }
 
+    /// Whether blocks leave no room for another hop. One takes about four leads.
+    fn has_tight_blocks(&self) -> bool {
+        self.pacemaker.block < 5 * self.lead
+    }
+
+    /// In tight blocks an early tick meets the votes, which is not worth it if it has little to verify.
+    fn ticks(&self) -> &'static [f64] {
+        let is_light = self.batch_store.last_block_cost < self.lead / 3;
+        self.tuning.ticks(self.columns, is_light && self.has_tight_blocks())
+    }
+
     fn relay_silence(&self) -> Duration {
         let cost = self.batch_store.last_block_cost / self.tuning.cores();
         relay_silence(self.pacemaker.to_prepared.typical(), cost)
@@ -313,7 +324,7 @@ impl Replica {
             early: Early::default(),
             ahead: Ahead::default(),
             returning: Returning::default(),
-            storing: Storing::default(),
+            storing: Storing::Stored { since: Duration::ZERO },
             last_votes: LastVotes::default(),
             roll_call: RollCall::default(),
             suspects: Suspects::default(),
@@ -484,12 +495,12 @@ impl Replica {
 
     /// Tells a core that may need it whether the chain has stalled, and returns that.
     fn watch_for_stall(&mut self) -> bool {
-        if self.cx.core.is_settled() {
+        // Until the tip is stored, no peer has heard of it from this node.
+        let Some(since) = self.storing.stored_at().filter(|_| !self.cx.core.is_settled()) else {
             return false;
-        }
+        };
         let waited = self.waited.at(self.open_height());
-        let stalls_at =
-            self.cx.peers.opened + stall_after(self.cx.pacemaker.block).saturating_sub(waited);
+        let stalls_at = since + stall_after(self.cx.pacemaker.block).saturating_sub(waited);
         let stalled = self.cx.fx.reached(stalls_at);
         // A stall lets an intact record sign, and only holds a lost one back.
         if stalled

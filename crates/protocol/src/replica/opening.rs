@@ -65,6 +65,8 @@ impl Replica {
         self.flow.advance(&closing, cx);
         let wait = relay_wait(cx.pacemaker.to_prepared.typical());
         cx.subscribers.has_long_votes = cx.core.suite().is_some_and(|it| it.signs_slowly());
+        let is_in_column = |(id, _): &_| cx.me.is_some_and(|me| cx.columns.is_shared(*id, me));
+        cx.subscribers.live = 1 + cx.peers.live(open).filter(is_in_column).count();
         cx.subscribers.advance((open, cx.columns), cx.me, wait / cx.tuning.cores());
         cx.subscribers.set_places(cx.columns.places_of_a_relay(cx.has_heavy_blocks()), &mut cx.fx);
         let way = cx.peers.one_way() + wait * u32::from(cx.columns.has_relays());
@@ -99,7 +101,7 @@ impl Replica {
     }
 
     pub(super) fn on_stored(&mut self) {
-        self.storing.end(&mut self.cx.fx.ready.gated);
+        self.storing.end(&mut self.cx.fx.ready.gated, self.cx.fx.now);
         self.announce(To::Guests);
     }
 
@@ -124,12 +126,10 @@ impl Replica {
 }
 
 impl Context {
-    /// A second cut is worth its hop only where batches are cheap, and blocks leave room for it. A block
-    /// takes about four leads.
+    /// A second cut is worth its hop only where batches are cheap, and blocks leave room for it.
     fn may_owe(&self) -> bool {
-        let is_tight = self.pacemaker.block < 5 * self.lead;
         let is_dear = self.columns.has_relays() || self.has_heavy_blocks();
-        (is_tight || is_dear) && self.tuning.arrears.unwrap_or(true)
+        (self.has_tight_blocks() || is_dear) && self.tuning.arrears.unwrap_or(true)
     }
 
     /// A node that is no validator takes no relays.

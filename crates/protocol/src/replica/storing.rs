@@ -3,12 +3,15 @@
 //!
 //! So whatever a crash leaves, no vote, answer or notice rests on a block that the node's disk lacks.
 
+use std::time::Duration;
+
 use crate::{Gated, Standing};
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub enum Storing {
-    #[default]
-    Stored,
+    Stored {
+        since: Duration,
+    },
     Unstored {
         /// What was asked for before this tip, and has yet to be handed on.
         earlier: Option<Gated>,
@@ -22,10 +25,17 @@ impl Storing {
         matches!(self, Self::Unstored { .. })
     }
 
+    pub fn stored_at(&self) -> Option<Duration> {
+        match self {
+            Self::Stored { since } => Some(*since),
+            Self::Unstored { .. } => None,
+        }
+    }
+
     /// The standing to show, where the core has `present`.
     pub fn standing(&self, present: Standing) -> Standing {
         match self {
-            Self::Stored => present,
+            Self::Stored { .. } => present,
             Self::Unstored { standing, .. } => standing.clone(),
         }
     }
@@ -36,8 +46,9 @@ impl Storing {
         *self = Self::Unstored { earlier: asked.take(), standing };
     }
 
-    pub fn end(&mut self, asked: &mut Option<Gated>) {
-        if let Self::Unstored { earlier: Some(mut earlier), .. } = std::mem::take(self) {
+    pub fn end(&mut self, asked: &mut Option<Gated>, now: Duration) {
+        let before = std::mem::replace(self, Self::Stored { since: now });
+        if let Self::Unstored { earlier: Some(mut earlier), .. } = before {
             asked.take().into_iter().for_each(|later| earlier.merge(later));
             *asked = Some(earlier);
         }
@@ -46,7 +57,7 @@ impl Storing {
     /// Takes what may go to the log now.
     pub fn release(&mut self, asked: &mut Option<Gated>) -> Option<Gated> {
         match self {
-            Self::Stored => asked.take(),
+            Self::Stored { .. } => asked.take(),
             Self::Unstored { earlier, .. } => earlier.take(),
         }
     }

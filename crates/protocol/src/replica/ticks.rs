@@ -105,7 +105,7 @@ impl Ticks {
         if self.is_open(lane, open, cx) {
             self.send_transfers(lane, false, flow, cx);
         }
-        let is_untold = self.told < open && cx.tuning.ticks(cx.columns).len() == 1;
+        let is_untold = self.told < open && cx.ticks().len() == 1;
         if is_untold && cx.fx.reached(cx.pacemaker.due.saturating_sub(cx.pacemaker.block / 2)) {
             self.told = open;
             tell_holding(open, rounds, cx);
@@ -125,7 +125,7 @@ impl Ticks {
     /// that is only until the lane has one that is not empty.
     fn is_open(&self, lane: ValidatorId, open: Height, cx: &Context) -> bool {
         let are_dear = cx.columns.has_relays() || cx.has_heavy_blocks() || cx.is_backlogged();
-        let most = if are_dear { 1 } else { cx.tuning.ticks(cx.columns).len() };
+        let most = if are_dear { 1 } else { cx.ticks().len() };
         let ahead = cx.batch_store.waiting_in(lane).filter(|it| it.height() >= self.cut);
         self.cut > open && ahead.count() < most
     }
@@ -140,7 +140,7 @@ impl Ticks {
         let passed = self.last.saturating_sub(first_cut).div_duration_f64(block) as u32;
         for cycle in if is_owed { 0 } else { passed }.. {
             let (cut, mut earlier) = (first_cut + block * cycle, 1.0);
-            for &before in if is_heavy { HEAVY_TICKS } else { cx.tuning.ticks(cx.columns) } {
+            for &before in if is_heavy { HEAVY_TICKS } else { cx.ticks() } {
                 // Batches would hold up the open block's last votes, so they give those some time.
                 // With heavy blocks or a backlog the rate matters more, and the verifiers must not idle.
                 let is_put_off = cycle > 0 && !is_heavy && !cx.is_backlogged();

@@ -55,9 +55,9 @@ impl Tuning {
 
     /// How long before the cut each tick is, in parts of a block time, earliest first. What the cut
     /// brings is verified while the block waits, so ticks come closer as it nears. But each costs as
-    /// many messages as a phase of votes.
-    pub(super) fn ticks(self, columns: Columns) -> &'static [f64] {
-        match self.ticks.unwrap_or(if columns.has_relays() { 2 } else { 4 }) {
+    /// many messages as a phase of votes, so with relays a block that `is_brief` has only its cut.
+    pub(super) fn ticks(self, columns: Columns, is_brief: bool) -> &'static [f64] {
+        match self.ticks.unwrap_or(if columns.has_relays() { 2 - u32::from(is_brief) } else { 4 }) {
             1 => &[0.0],
             2 => &[0.45, 0.0],
             3 => &[0.5, 0.2, 0.0],

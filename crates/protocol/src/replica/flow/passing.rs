@@ -29,7 +29,7 @@ impl Flow {
         // With no relays, a share would fill a thin link for many seconds before any queue shows.
         let quota = match is_guest || cx.columns.has_relays() {
             true => limits.share,
-            false => limits.share.min(keeps * cx.tuning.ticks(cx.columns).len()),
+            false => limits.share.min(keeps * cx.ticks().len()),
         };
         // The links' queues will show these bytes only at the next call.
         let mut passed = BTreeMap::<ValidatorId, usize>::new();

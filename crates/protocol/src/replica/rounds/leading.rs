@@ -14,13 +14,25 @@ use crate::replica::tuning::{LANE_PATIENCE, lane_patience, silence};
 use crate::{BatchRef, Block, Consensus, Draft, Task};
 
 impl Rounds {
+    /// The round whose block is drafted now. Once this node has skipped a leader that has sent nothing, the
+    /// next one's block is built and executed while the skips travel.
+    pub(super) fn drafting_round(&self, cx: &Context) -> Round {
+        let (round, next) = (self.round, self.round.next());
+        let is_void = self.gave_up == Some(round)
+            && next < Leaders::FAST_ROUNDS
+            && self.proposals.is_empty()
+            && cx.drafts.due(self.leader(round), (self.vote_set.height, round)).is_none()
+            && self.building != Some(round);
+        if is_void { next } else { round }
+    }
+
     pub(super) fn propose(&mut self, cx: &mut Context) {
-        let (height, round) = (self.vote_set.height, self.round);
-        let leader = self.leader(round);
+        let (height, round) = (self.vote_set.height, self.drafting_round(cx));
+        let (leader, is_ahead) = (self.leader(round), round > self.round);
         self.propose_built(cx);
         if Some(leader) != cx.me
             || self.building == Some(round)
-            || !cx.core.may_propose()
+            || !(is_ahead || cx.core.may_propose())
             || !(cx.fx.reached(self.starts) || self.awaits_commit_in_vain(cx))
         {
             return;
@@ -30,11 +42,11 @@ impl Rounds {
             self.blocks.get(&it.block).is_some_and(|block| cx.batch_store.all_of(block).is_some())
         };
         if let Some(earlier) = cx.core.earlier_proposals().into_iter().find(is_at_hand) {
-            if self.blocks.record(earlier.block, cx) {
+            if !is_ahead && self.blocks.record(earlier.block, cx) {
                 self.step(CoreInput::Propose(Proposal { round, ..earlier }), cx);
             }
         } else if !cx.core.is_decided()
-            && held.skips_between(None, round)
+            && held.skips_between(None, self.round)
             && has_waited_for_lanes(cx)
         {
             let careful = round > Round(0) && self.entered > cx.pacemaker.due + 2 * LANE_PATIENCE;
@@ -73,7 +85,7 @@ impl Rounds {
 
     /// Tells the peers which batches the block will name, so that they execute it while this node does.
     pub fn on_drafted(&mut self, round: Round, batches: &[BatchRef], cx: &mut Context) {
-        if round == self.round {
+        if round >= self.round {
             let held = batches.iter().filter_map(|named| cx.batch_store.get(&named.hash));
             cx.recording.require(&Vec::from_iter(held.cloned()));
             let (height, late_us) = (self.vote_set.height, cx.pacemaker.late_us(cx.fx.now));

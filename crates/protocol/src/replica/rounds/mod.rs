@@ -256,6 +256,9 @@ impl Rounds {
                     if self.vote_set.certificates.skips_between(None, round) {
                         let committee = &self.vote_set.committee;
                         self.next_leaders = self.tip.succession.after(committee, round);
+                    } else {
+                        // A block that was drafted ahead has no justification.
+                        self.building = None;
                     }
                 }
             }
@@ -294,8 +297,14 @@ impl Rounds {
         match phase.step {
             Step::Batch | Step::Draft | Step::Propose => !self.blocks.has_begun(),
             Step::Prepare | Step::CommitOrSkip => {
-                let mut sent = self.vote_batcher.statements().filter(|it| Phase::of(it) == phase);
-                sent.all(|statement| self.lacks_votes(statement))
+                // A few skips of a prepared round say nothing of its commit votes.
+                let is_prepared =
+                    self.vote_set.certificates.prepared().any(|it| it.0 == phase.round);
+                let is_moot = |it: &Statement| {
+                    is_prepared && it.ballot == Ballot::Skip && self.vote_set.lacks_certificate(it)
+                };
+                let sent = self.vote_batcher.statements().filter(|it| Phase::of(it) == phase);
+                sent.filter(|it| !is_moot(it)).all(|statement| self.lacks_votes(statement))
             }
         }
     }
@@ -371,13 +380,8 @@ impl Rounds {
                 if let Some((_, block)) = prepared.filter(|it| !self.blocks.is_gathered(&it.1)) {
                     self.blocks.gather(block, None, &self.vote_set, cx);
                 }
-                self.blocks.speculate(
-                    self.leader(self.round),
-                    self.round,
-                    votes,
-                    &self.vote_set,
-                    cx,
-                );
+                let round = self.drafting_round(cx);
+                self.blocks.speculate(self.leader(round), round, votes, &self.vote_set, cx);
                 self.propose(cx);
                 Outlook::NoProposal
             }
