@@ -78,11 +78,16 @@ The same run then had a gap of 2.4 s, 22,629 resends, and a p99 of 5.4 s held an
 
 ## A far lane on a thin link
 
-Credit is worse than the windows here, and that is still open. One lane of four is 300 ms away on 10 Mbit/s, and takes 160 lattice payments a second for 3 s, and then 40. The figure is what settles from 15 to 45 s, over 128 seeds.
+Credit was worse than the windows here. One lane of four is 300 ms away on 10 Mbit/s, and takes 160 lattice payments a second for 3 s, and then 40. The figure is what settles from 15 to 45 s, over 128 seeds.
 
 | | Seeds under 38 a second | The worst | The median |
 |---|---|---|---|
 | Windows | 0 | 40.0 | 45.0 |
 | Credit | 6: 15, 42, 47, 48, 97 and 107 | 31.1 | 42.3 |
+| With [the cliff's changes](cliff.md) | 3: 48, 97 and 107 | 31.1 | 40.3 |
+| And halving all that was under way | 0 | 40.0 | 40.7 |
 
-In those six, blocks come to repeat a pattern of three, such as 26, 28 and 2 payments, and the rate grows no further. So a limit on what is under way seems to have a fixed point below the offered rate. We have not traced whether that is the links' ceiling or the credit that it lowers.
+Blocks came to repeat a pattern of three, such as 26, 28 and 2 payments, so we looked for a fixed point of the credit. There was none: that pattern is the leaders' turns, and a trace of seed 97 shows it at the full rate too.
+
+After a loss, the ceiling became half of what had arrived or was still under way, which left out what had just expired. A block that held nothing of the lane so cut the ceiling from 2.7 MB to 75 KB, and that took 16 blocks to mend.
+It now counts what has expired. The median fell before that change, probably since less of the burst is still left at 15 s.

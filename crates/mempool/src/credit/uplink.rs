@@ -100,7 +100,8 @@ impl Uplink {
         let have_lost = slowest == Fate::Lost && is_suspect && self.suspect_for > 0;
         let is_draining = self.ceiling.is_some_and(|it| it.draining_for > 0);
         self.ceiling = if queues == Queues::Clogged || (have_lost && !is_draining) {
-            let bytes = LEAST_BYTES.max(window.min(arrived + under_way) / 2);
+            // What has expired was under way too.
+            let bytes = LEAST_BYTES.max(window.min(self.under_way.max(arrived + under_way)) / 2);
             Some(Ceiling { bytes, draining_for: if under_way > 0 { BATCH_LIFE } else { 0 } })
         } else {
             let growth = match self.is_late || slowest == Fate::Late {
@@ -179,6 +180,14 @@ mod tests {
             FIRST_BYTES / uplink.window()
         });
         assert_eq!(windows, [2, 2, 2, 4]);
+    }
+
+    #[test]
+    fn a_loss_halves_all_that_was_under_way_and_not_just_the_rest() {
+        let mut uplink = Uplink::default();
+        uplink.note_sent(FIRST_BYTES);
+        uplink.observe(true, false);
+        assert_eq!(commit(&mut uplink, 0, Fate::Lost), FIRST_BYTES / 2);
     }
 
     #[test]
