@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keyturn_chain::Height;
 use keyturn_crypto::{Scheme, Suite};
-use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Setup, Simulation};
+use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Setup, Simulation, Thread};
 use keyturn_protocol::{Consensus, Message, Standing};
 
 use crate::{ALL, running_with, seconds};
@@ -204,6 +204,26 @@ fn power_cuts_of_all_need_no_operator_wherever_the_claims_have_got() {
     }
     wait_for_seats(&mut network);
     network.audit();
+}
+
+#[test]
+fn a_stall_counts_from_the_opening_of_a_height_whose_parent_is_slow_to_sync() {
+    for sync_ms in [1500, 4000] {
+        let mut network = seated(1);
+        network.impose(without_notices_of(3));
+        network.kill(3);
+        network.start(3);
+        network.run_until(network.height() + 4);
+        network.run_for(Duration::from_millis(250));
+        network.hold(3, Thread::Store);
+        network.run_until(network.height() + 1);
+        network.run_for(Duration::from_millis(100));
+        assert!(is(&network, 3, Standing::Claiming));
+        network.kill(0);
+        network.run_for(Duration::from_millis(sync_ms));
+        network.let_threads_go();
+        network.run_until(network.height() + 2);
+    }
 }
 
 /// The chain has just given a wiped validator its seat, and its record is still marked as lost.
