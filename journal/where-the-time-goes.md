@@ -187,3 +187,12 @@ These are of ffb91da8 too, at 3,000 payments a second for 66 s, with a wave down
 | A block every 250 ms | 545 | 1,225 | 1,630 | 878; 1,632 | 47%; 35% | 4.5; 9.8 |
 
 **On one core the return makes the tail, and there the machines are busy.** The live ones then spend 41% in the node and 32% outside it, mostly in the test network's tunnels, and their hosts withhold 14%. The rebuilt path gained nothing here.
+
+## A shorter cycle
+
+### The question for 150 machines
+
+The leader now drafts at the certificate, relays shed subscribers, less work lies before the vote, and a start is quicker ([the cycle](cycle.md)).
+
+1. What do they gain at 12,000 signed singly, in bulks and through gateways, and what do the arrears and the early pulls gain by themselves?
+2. Do 10,000 credit transfers a second hold through 40 gateways and a wave?
