@@ -196,3 +196,37 @@ The leader now drafts at the certificate, relays shed subscribers, less work lie
 
 1. What do they gain at 12,000 signed singly, in bulks and through gateways, and what do the arrears and the early pulls gain by themselves?
 2. Do 10,000 credit transfers a second hold through 40 gateways and a wave?
+
+### What they showed
+
+The runs are of 28cc2975, for 66 to 80 s, each with one killed wave and the hybrid activation. All passed their audit and lost nothing.
+**These hosts were quieter than the last ones,** and withheld 2% at the median where those took 5 to 13%. They had no AVX-512. So only rows of this table can be compared.
+
+| | Seed | Median, ms | p99 | Worst ten seconds | Sent again | A node's µs a payment | The wave votes again, s: half; 90%; the last | The p99 meanwhile, over that with the wave down |
+|---|---|---|---|---|---|---|---|---|
+| 12,000 singly | 2598752578 | 748 | 1,372 | 1,617 | 1.9% | 121 | 5.7; 7.5; 11.0 | 1.12 |
+| The same without arrears | The same | 723 | 1,288 | 1,630 | 1.4% | 118 | 4.0; 6.5; 21.8 | 1.00 |
+| The same on 0.4.1 | The same | 997 | 2,050 | 2,699 | 13.8% | 123 | 6.2; 9.0; 11.7 | 1.58 |
+| 200,000 in bulks | 131488033 | 759 | 1,292 | 1,837 | 1.5% | 5.2 | 10.0; 13.6; 16.6 | 1.02 |
+| The same on 0.4.1 | The same | 833 | 1,311 | 1,392 | 1.0% | 5.4 | 35.5; 37.5; 40.4 | 1.21 |
+| 65,000 through gateways | 3811711465 | 763 | 1,579 | 1,783 | 3.3% | 10.7 | 6.7; 8.0; 9.1 | 0.96 |
+| 10,000 credit transfers, of which **13% timed out** | 3501355536 | 2,150 | 8,383 | 8,418 | 13.5% | 40 | 6.4; 8.6; 17.6 | 0.99 |
+
+| While the wave is down: ms from the draft; half; 95% (limit) | Singly | Singly, 0.4.1 | Bulks | Gateways |
+|---|---|---|---|---|
+| Has the draft and its batches (40) | 42; 63 | 48; 102 | 42; 61 | 41; 55 |
+| Has executed (40) | 58; 92 | 72; 130 | 93; 163 | 71; 113 |
+| The prepare vote that completes the quorum is sent (40) | 92 | 125 | 183 | 117 |
+| Sends commit (80) | 142; 152 | 197; 241 | 223; 248 | 159; 178 |
+| Has the certificate (120) | 205; 227 | 327; 396 | 303; 345 | 221; 237 |
+| Blocks a second | 2.00 | 1.75 | 1.97 | 2.00 |
+| Computing in the node; outside it; idle | 35%; 16%; 47% | 36%; 15%; 46% | 25%; 11%; 62% | 16%; 15%; 67% |
+| The last tenth to prepare lost most to: batches; executing | 56%; 36% | 75%; 20% | 16%; 78% | 19%; 73% |
+
+### What we conclude
+
+- **At 12,000 a second the p99 is 1.9 times its limit of 735 ms, and 0.4.1's is 2.8 times.** A block is decided in 205 ms where it took 327, and the chain keeps its pace with a wave down. The machines now mostly wait for the next due time.
+- **Arrears gained nothing here,** since few blocks were late. The run with no early pulls was not made.
+- **In bulks the return is over three times as quick, and the waits are no better than 0.4.1's.** The worst ten seconds are worse. Only the client of the busiest entry node had a longer p99, of 1,559 ms beside 1,179 to 1,243 for the others. A node's time for a payment has not fallen.
+- **Through gateways, the blocks no longer explain the tail.** They are stored 253 ms after they are due, and the p99 with the wave down is still 1.5 s.
+- **Credit transfers miss their target by far,** though the chain kept its pace.
