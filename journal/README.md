@@ -94,7 +94,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [inbox](inbox.md) | How gateways with no state deliver, answer and wait for credit transfers, with no read for each |
 | [iso-20022](iso-20022.md) | A transaction that cannot be paid is cancelled, so that its rejection stays true |
 | [claims-of-transactions](claims-of-transactions.md) | An order that moves nothing locks the other spelling of a `TxId` |
-| [One way to pay](one-way-to-pay.md) | A design, not built: one call over a state machine with no I/O |
+| [One way to pay](one-way-to-pay.md) | One call over a state machine with no I/O, and what its simulator found |
 | [One name for a payment](one-name-for-a-payment.md) | Other spellings are refused, and found through the account's index. A salted commitment tells a resend from another transaction |
 | [terms](terms.md) | All references of terms come from one name, so each step is safe to repeat |
 | [reporting-payments](reporting-payments.md) | A report says only what is proved |

@@ -57,6 +57,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A damaged log of references was mended at a megabyte in three seconds](damaged-log-mended-slowly.md)
 - [A dated payment passed the claim of a transaction](dated-payment-passed-a-claim.md)
 - [A dated account's retry with another time paid twice](dated-retry-paid-twice.md)
+- [A dated retry could outlive the chain's hold](dated-retry-outlives-the-hold.md)
 - [A `config.toml` that was empty for a moment made a node delete what its keeper lacked](emptied-settings-dropped-the-keepers.md)
 - [A failed read cost signatures, or stopped a node](failed-reads-cost-too-much.md)
 - [One vote for a far height makes a signer refuse all present ones](far-height-at-a-signer.md)

@@ -19,7 +19,7 @@ A wallet whose orders are gone moves its money under a `NewReference`. That obje
 The first version let a wallet sign a short draft again if its record had the same height, since two short orders of one life hold the reference against each other. A tester dated a short draft to match the
 height that a long one was recorded at, and was paid twice. The record does not say which kind it was, so the exception is gone.
 
-**Tests.** `clients/python/tests/test_late_since.py`, and in `test_drafts.py` those on a holder, a sole signer, a check that cannot be made and a draft that is dated ahead.
+**Tests.** `clients/python/tests/test_old_history.py`. Those of drafts went when the client stopped signing before protocol version 6.
 
 **Cost.** Before version 4, a wallet whose statement is pruned stops, whatever `since` says. `submit` needs the sender's orders too. On pruning nodes a joint account's holders must sign through a client.
 

@@ -20,7 +20,7 @@ Keeping those hashes would take 5 GB for a million rows. So a file's are compare
 | Python's hashes for one row, over 10,000 rows | | 0.32 ms of CPU |
 | Python's look-up for a single payment, in a record of 100,000 orders | 3 ms of CPU | 42 ms more |
 
-Each figure is from one run. `a_trimmed_reference_finds_what_release_0_1_paid_from_a_column_of_any_width` and `test_columns.py` are the tests.
+Each figure is from one run. `a_trimmed_reference_finds_what_release_0_1_paid_from_a_column_of_any_width` and `test_old_history.py` are the tests.
 
 **Left, with no fix.** There is no end of paddings, and the chain has only a hash. Spaces on both sides alone would be over 8,000 hashes for each row, and tabs come on top.
 Without the padding, the hash of this invoice looks like the hash of last month's, with the same receiver and amount. Only trying the very text tells them apart, and a client can try only finitely many. The same holds for the separators that release 0.3 kept.

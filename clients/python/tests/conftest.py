@@ -14,18 +14,10 @@ def state_dir(tmp_path, monkeypatch):
     return tmp_path / "state/keyturn"
 
 
-def pytest_generate_tests(metafunc):
-    if "network" in metafunc.fixturenames and (
-        marker := metafunc.definition.get_closest_marker("versions")
-    ):
-        metafunc.parametrize("network", marker.args, indirect=True, scope="module")
-
-
 @pytest.fixture(scope="module")
-def network(request, tmp_path_factory):
-    """Four validators, under the protocol version of a new network or those of the mark `versions`."""
-    version = getattr(request, "param", None)
-    network = LocalNetwork(tmp_path_factory.mktemp("network"), version=version)
+def network(tmp_path_factory):
+    """Four validators."""
+    network = LocalNetwork(tmp_path_factory.mktemp("network"))
     with network.running():
         yield network
 

@@ -113,12 +113,21 @@ class LocalNetwork:
     def client(self, **options) -> Client:
         return Client(self.genesis, self.urls, **{"timeout_s": 300} | options)
 
+    def transfer(self, wallet: Wallet, reference: str | bytes) -> dict:
+        """Has the command line pay 1 to `test:1`."""
+        name = reference.hex() if isinstance(reference, bytes) else reference
+        paying = ("--from", wallet.directory, "--to=test:1", "--amount=1")
+        return self.run("transfer", *paying, "--reference", name)
+
     def fund(self, directory: Path, suite: str = "classical") -> Wallet:
         """Makes a wallet and opens its account with 1,000."""
         wallet, funder = (
             Wallet.create(directory, suite),
             Wallet.load_test(self.directory / "net", 0),
         )
+        if self.binary == RELEASE:
+            self.run("account", "open", directory, "--from=test:0", "--amount=1000")
+            return wallet
         with self.client(remember=False) as client:
             assert client.open(funder, wallet.keys, 1000, client.new_reference(funder)).settled
         return wallet

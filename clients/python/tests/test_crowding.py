@@ -9,7 +9,6 @@ import httpx
 from keyturn.crowding import Crowd
 from keyturn.deadline import Deadline
 
-VERSION = 5
 BUSY = {"error": {"code": "busy", "message": ""}}
 
 

@@ -1,10 +1,8 @@
 """Joint accounts and drafts on a real network, in Python and through the command line."""
 
 import json
-import pickle
 import re
 import runpy
-import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -16,31 +14,24 @@ import pytest
 
 from keyturn import (
     AlteredDraft,
-    Conflict,
     Draft,
     Invalid,
     Joint,
     NodeError,
     Payment,
-    Reason,
     Timeout,
     TooFewSignatures,
-    Unchecked,
     Voided,
     Wallet,
     WrongHolder,
 )
-from keyturn.approving import Approval
-from keyturn.runs import Run
-from local_network import Counter, LocalNetwork
+from local_network import LocalNetwork
 from test_payments import wait_for
 
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
-    network = LocalNetwork(
-        tmp_path_factory.mktemp("network"), "--validators=1", version=4, window_blocks=100
-    )
+    network = LocalNetwork(tmp_path_factory.mktemp("network"), "--validators=1", window_blocks=100)
     with network.running():
         yield network
 
@@ -116,7 +107,6 @@ def test_one_holder_a_stranger_or_an_altered_draft_moves_nothing(
         replace(whole, payments=(whole.payments[0]._replace(amount=2), whole.payments[1])),
         replace(whole, payments=whole.payments[:1]),
         replace(whole, last_valid=whole.last_valid + 1),
-        replace(whole, after=bytes([1]) * 32),
         replace(whole, bulk_size=1),
         replace(whole, keys=replace(whole.keys, threshold=1)),
         replace(whole, approvals={number: signatures, (number + 1) % 3: signatures}),
@@ -143,7 +133,6 @@ def test_a_holder_sees_what_it_signs(network, client, treasury, holders, shop, s
         f"{holders[0].account.hex()} ed25519 has not signed",
         f"{holders[1].account.hex()} ed25519+ml-dsa-65 has signed",
         f"through height {draft.last_valid}. Its drafter says that this is about 30.0 minutes",
-        "voids it",
     ):
         assert words in text
     assert 1700 < client.check_draft(draft) <= 1800
@@ -157,28 +146,15 @@ def test_a_draft_outlasts_the_window_and_strangers_payments(
     wait_for(client, draft.unpaid_through + network.genesis.window_blocks + 1)
     draft = sign(draft, holders[2])
     first = client.submit_draft(draft)
-    assert len({receipt.height for receipt in first if receipt.settled}) == 3
+    assert all(receipt.settled for receipt in first)
     wait_for(client, first[-1].height + network.genesis.window_blocks + 1)
-    with network.client(transport=(counter := Counter())) as other:
+    with network.client() as other:
         assert other.submit_draft(draft) == first
-        # The payments are found by their references too, with the `after` of each long order.
+        # The payments are found by their references too.
         together = Wallet(*(it.signer(it.keys) for it in holders), account=treasury.account)
         assert other.pay_many(together, rows(shop, 600)) == first
-        assert (counter.posted, counter.count("/v1/transfers/") < 10) == ([], True)
         assert other.pay(together, shop, 1, "NEW").settled
     assert client.account(treasury.account).balance == 400
-
-
-def test_another_order_voids_a_draft(client, treasury, holders, shop, sign):
-    first, second = (
-        sign(client.draft(treasury, rows(shop, 2, name)), *holders[:2]) for name in "AB"
-    )
-    client.submit_draft(second)
-    for use in (client.check_draft, client.submit_draft):
-        with pytest.raises(Voided, match=r"draft (it|them) again") as voided:
-            use(first)
-    assert pickle.loads(pickle.dumps(voided.value)).results == [None, None]
-    assert client.account(treasury.account).balance == 998
 
 
 def test_a_paid_draft_is_never_called_void(
@@ -195,39 +171,6 @@ def test_a_paid_draft_is_never_called_void(
         assert network.run("payment", "submit", file)["earlier"] == 2
 
 
-def test_a_rejection_voids_the_rest_of_a_file(client, treasury, holders, shop, sign):
-    draft = client.draft(treasury, rows(shop, 4))
-    lines = (draft.payments[0], draft.payments[1]._replace(receiver=bytes(32)), *draft.payments[2:])
-    draft = sign(replace(draft, payments=lines, bulk_size=2), *holders[:2])
-    for _ in range(2):
-        with pytest.raises(Voided, match="2 of its 4") as voided:
-            client.submit_draft(draft)
-        settled, rejected, *rest = voided.value.results
-        assert (settled.settled, rejected.reason, rest) == (
-            True,
-            Reason.UNKNOWN_RECEIVER,
-            [None] * 2,
-        )
-    with pytest.raises(Conflict):
-        client.draft(treasury, rows(shop, 4))
-    assert len(client.draft(treasury, rows(shop, 4)[2:] + rows(shop, 1)).payments) == 2
-
-
-def test_a_file_goes_on_where_an_outage_stopped_it(network, client, treasury, holders, shop, sign):
-    class Outage(Counter):
-        def handle_request(self, request):
-            if request.method == "POST" and self.posted:
-                raise httpx.ConnectError("the connection was refused")
-            return super().handle_request(request)
-
-    draft = sign(replace(client.draft(treasury, rows(shop, 6)), bulk_size=2), *holders[:2])
-    with network.client(transport=Outage(), timeout_s=3) as cut, pytest.raises(Timeout):
-        cut.submit_draft(draft)
-    receipts = client.submit_draft(draft)
-    assert [it.earlier for it in receipts if it.settled][2:] == [False] * 4
-    assert client.account(treasury.account).balance == 994
-
-
 def test_an_expired_draft_is_void(client, bank, shop, sign):
     for name, options in (("SHORT", {}), ("LONG", {"valid_hours": 1})):
         draft = client.draft(bank, rows(shop, 2, name), **options)
@@ -242,25 +185,16 @@ def test_one_holder_cannot_have_another_approve_a_payment_twice(
     ann, bob, cy = holders
     draft = client.draft(treasury, rows(shop, 1))
     client.submit_draft(sign(draft, ann, bob))
-    forged = replace(draft, after=client.account(treasury.account).sent.hash)
-    fresh = client.draft(treasury, rows(shop, 1, "NEW"))
-    # Cy has not signed it before. Whatever history the drafter gives, it does not now.
-    for history, problem in (
-        (draft.history, "does not lead"),
-        (fresh.history, "has had an outcome"),
-        (None, "does not show"),
-    ):
-        for holder in (bob, cy):
-            with pytest.raises(Invalid, match=problem):
-                replace(forged, history=history).sign(holder, client.genesis, again=True)
     for check in (client.check_draft, lambda it: client.sign_draft(it, cy)):
         with pytest.raises(Invalid, match="have had an outcome"):
-            check(replace(forged, history=None))
-
+            check(draft)
+    # Cy cannot tell with no node, and the chain refuses the repeat.
+    assert client.submit_draft(sign(replace(draft, last_valid=draft.last_valid + 1), bob, cy))[
+        0
+    ].earlier
     with pytest.raises(Invalid, match="dated ahead"):
-        client.check_draft(replace(fresh, last_valid=10**9))
-    assert [sign(fresh, cy).lacking for _ in range(2)] == [1, 1]
-    assert client.sign_draft(replace(fresh, history=None), cy).lacking == 1
+        client.check_draft(replace(client.draft(treasury, rows(shop, 1, "NEW")), last_valid=10**9))
+    assert client.account(treasury.account).balance == 999
 
 
 def test_a_check_that_cannot_be_made_signs_nothing(network, client, treasury, holders, shop):
@@ -268,76 +202,6 @@ def test_a_check_that_cannot_be_made_signs_nothing(network, client, treasury, ho
     down = httpx.MockTransport(lambda _: httpx.Response(502))
     with network.client(transport=down, timeout_s=1) as cut, pytest.raises(Timeout):
         cut.sign_draft(draft, holders[0])
-
-
-def test_a_sole_signer_signs_no_paid_row_and_none_is_sent(
-    network, client, bank, shop, sign, tmp_path
-):
-    restored = Wallet.load(shutil.copytree(bank.directory, tmp_path / "restored"))
-    paid = client.pay_many(bank, rows(shop, 1))[0]
-    wait_for(client, paid.height + 2 * network.genesis.window_blocks + 1)
-    draft = client.draft(bank, rows(shop, 2))
-    lines = (draft.payments[0]._replace(reference="PAY-0", line=1), *draft.payments)
-    forged = replace(draft, payments=lines)
-    for wallet in (bank, restored, Wallet(bank.signer(bank.keys))):
-        with pytest.raises(Invalid, match="has had an outcome"):
-            sign(forged, wallet)
-    with pytest.raises(Invalid, match="have had an outcome"):
-        client.sign_draft(forged, restored)
-    # Earlier releases signed it.
-    signed = forged._sign(restored, network.genesis, Approval)
-    with pytest.raises(NodeError, match="would be paid again"):
-        client.submit_draft(signed)
-    assert client.account(bank.account).balance == 999
-
-
-def test_a_short_draft_is_signed_offline_only_with_a_whole_and_recent_history(
-    network, client, bank, shop, sign, tmp_path
-):
-    copy = Wallet.load(shutil.copytree(bank.directory, tmp_path / "copy"))
-    early = client.draft(bank, rows(shop, 1))
-    paid = client.pay_many(bank, rows(shop, 1))[0]
-    wait_for(client, paid.height + network.genesis.window_blocks + 1)
-    strangers = client.draft(shop, rows(bank.account, 1))
-    forged = replace(client.draft(bank, rows(shop, 1, "NEW")), payments=early.payments)
-    uncertified = replace(
-        early.proof.block, subject=replace(early.proof.block.header, height=forged.unpaid_through)
-    )
-    for error, history, proof in (
-        (Unchecked, None, forged.proof),
-        (Unchecked, early.history, None),
-        (AlteredDraft, early.history, forged.proof),
-        (Unchecked, early.history, early.proof),
-        (Unchecked, early.history, replace(early.proof, block=forged.proof.block)),
-        (Unchecked, early.history, replace(early.proof, block=uncertified)),
-        (Unchecked, strangers.history, strangers.proof),
-    ):
-        with pytest.raises(error):
-            sign(replace(forged, history=history, proof=proof), copy)
-
-
-def test_no_date_gets_a_reference_signed_twice_offline(network, client, bank, shop, sign):
-    long = client.draft(bank, rows(shop, 1), valid_hours=1)
-    sign(long, bank)
-    last_valid = long.last_valid + network.genesis.window_blocks
-    with pytest.raises(Unchecked):
-        sign(replace(long, after=None, unpaid_through=long.last_valid, last_valid=last_valid), bank)
-
-
-def test_a_draft_that_is_dated_ahead_holds_back_its_payment(network, client, bank, shop, sign):
-    draft = client.draft(bank, rows(shop, 1))
-    ahead = replace(draft, unpaid_through=10**6, last_valid=10**6 + 1)
-    with pytest.raises(Unchecked):
-        sign(ahead, bank)
-    # Earlier releases signed it.
-    wakes_at = ahead.last_valid - network.genesis.window_blocks
-    (noted := bank.old_signatures(network.genesis.hash)).mkdir(parents=True)
-    note = ahead.references[0] + wakes_at.to_bytes(8, "little")
-    Run(noted / f"1-{7:016x}-1.run", 7, 1, 169, unpack=None).write([note])
-    with pytest.raises(NodeError, match="undecided"):
-        client.pay_many(bank, rows(shop, 1))
-    with pytest.raises(Unchecked, match="this wallet has signed"):
-        sign(draft, bank)
 
 
 def test_of_calls_on_one_machine_that_submit_one_draft_only_one_has_made_it(
@@ -376,8 +240,7 @@ def test_two_moves_are_two_payments_that_either_client_signs(
     sign(first, holders[0]).save(file := tmp_path / "draft.json")
     network.run_offline("payment", "sign", file, "--from", holders[1].directory, "--out", file)
     assert client.submit_draft(Draft.load(file))[0].settled
-    with pytest.raises(Voided):
-        client.submit_draft(sign(second, *holders[:2]))
+    assert not client.submit_draft(sign(second, *holders[:2]))[0].earlier
 
 
 def test_a_change_of_keys_has_no_total(client, bank, holders):
@@ -385,26 +248,11 @@ def test_a_change_of_keys_has_no_total(client, bank, holders):
         assert client.draft_rekey(bank, holders[0].keys).total == 0
 
 
-def test_no_holder_signs_a_short_order_that_could_wake_after_the_payment(
-    network, client, treasury, holders, shop, sign, tmp_path
-):
-    """No later order would void it, so it would pay again once the reference is released."""
-    draft = client.draft(treasury, rows(shop, 1))
-    later = draft.unpaid_through + 100_000
-    sleeper = replace(draft, after=None, history=None, unpaid_through=later, last_valid=later + 1)
-    with pytest.raises(Invalid, match="must be long"):
-        sign(sleeper, holders[0])
-    sleeper.save(file := tmp_path / "draft.json")
-    with pytest.raises(AssertionError, match="must be long"):
-        network.run_offline("payment", "sign", file, "--from", holders[0].directory, "--out", file)
-
-
 @pytest.mark.parametrize("steps", ["pcpc", "cpcp"])
 def test_a_draft_passes_between_python_and_the_command_line(
     network, client, treasury, holders, shop, tmp_path, sign, steps
 ):
     """Each of drafting, signing twice and submitting is Python's or the command line's."""
-    # So that the command line reads a history from Python.
     client.submit_draft(sign(client.draft(treasury, rows(shop, 1, "FIRST")), *holders[:2]))
     file, table = tmp_path / "draft.json", tmp_path / "day.csv"
     table.write_text(
@@ -494,7 +342,7 @@ def test_an_account_that_passes_to_one_new_holder_can_pay_in_both_clients(
 
 
 def test_a_frozen_joint_account_claims_new_holders(tmp_path, holders):
-    network = LocalNetwork(tmp_path, "--validators=1", version=4)
+    network = LocalNetwork(tmp_path, "--validators=1")
     with network.running(), network.client() as client:
         # One classical holder is enough for the freeze.
         old = Wallet.create_joint(tmp_path / "old", 2, [it.keys for it in holders])

@@ -3,7 +3,6 @@
 import multiprocessing
 import pickle
 import pwd
-import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -21,18 +20,16 @@ from keyturn import (
 from local_network import Counter
 from test_inputs import GENESIS
 
-pytestmark = pytest.mark.versions(4, None)
-
 
 class Ports(Counter):
-    """Notes the local port of each request, and holds one for the account's orders until `holds` is set."""
+    """Notes the local port of each request, and holds one for an account until `holds` is set."""
 
     def __init__(self):
         super().__init__()
         self.ports, self.holds, self.is_holding = set(), None, threading.Event()
 
     def handle_request(self, request):
-        if self.holds is not None and request.url.path.endswith(("/sent", "/statement")):
+        if self.holds is not None and request.url.path.startswith("/v1/accounts/"):
             holds, self.holds = self.holds, None
             self.is_holding.set()
             holds.wait(300)
@@ -50,16 +47,12 @@ def in_a_child(work):
 
 
 @pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
-@pytest.mark.versions(4)
 def test_a_child_uses_neither_the_sockets_nor_the_locks_of_its_parent(network, bank, shop):
     def pay():
         inherited, transport.ports = transport.ports, set()
         assert client.pay(bank, shop, 1, "CHILD").settled
         assert transport.ports.isdisjoint(inherited)
 
-    # An earlier order makes the parent's search ask a node.
-    elsewhere = shutil.copytree(bank.directory, bank.directory.with_name("elsewhere"))
-    network.run("transfer", "--from", elsewhere, "--to", shop.hex(), "--amount=1", "--again")
     with network.client(transport=(transport := Ports()), patience_s=300) as client:
         client.tip()
         transport.holds = release = threading.Event()
@@ -70,7 +63,7 @@ def test_a_child_uses_neither_the_sockets_nor_the_locks_of_its_parent(network, b
             release.set()
             assert (status, parent.result().settled) == (0, True)
         assert client.pay(bank, shop, 1, "CHILD").earlier
-        assert client.account(bank.account).balance == 997
+        assert client.account(bank.account).balance == 998
 
 
 class Wrapping(httpx.BaseTransport):

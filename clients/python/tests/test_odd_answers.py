@@ -11,7 +11,6 @@ from keyturn import (
     KeyFileError,
     NodeError,
     Order,
-    Payment,
     Rekey,
     Signer,
     Timeout,
@@ -28,7 +27,7 @@ DOWN = ["http://127.0.0.1:1", "http://127.0.0.1:2"]
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
-    with LocalNetwork(tmp_path_factory.mktemp("net"), "--validators=1", version=4).running() as it:
+    with LocalNetwork(tmp_path_factory.mktemp("net"), "--validators=1").running() as it:
         yield it
 
 
@@ -51,25 +50,6 @@ class Archived(httpx.HTTPTransport):
         # A page starts with the first height of protocol version 4.
         page = b"\x7f" * 8 + response.read()[8:] if self.lies else response.read()
         return httpx.Response(200, headers=response.headers, content=page)
-
-
-def test_a_draft_gets_its_history_from_the_archive(network, client, bank, shop):
-    first = client.pay(bank, shop, 1, "INV-1").height + 1
-    client.pay(bank, shop, 1, "INV-2")
-    with network.client(transport=Archived(first)) as later:
-        draft = later.draft(bank, [Payment(shop, 1, "INV-3")], valid_hours=1)
-    assert client.submit_draft(draft.sign(bank, network.genesis), bank)[0].settled
-
-
-def test_reading_the_same_statement_again_does_not_put_off_the_timeout(network, client, bank, shop):
-    first = client.pay(bank, shop, 1, "INV-1").height + 1
-    client.pay(bank, shop, 1, "INV-2")
-    urls, liar = [*network.urls, DOWN[0]], Archived(first, lies=True)
-    with (
-        Client(network.genesis, urls, transport=liar, timeout_s=10) as later,
-        pytest.raises(Timeout),
-    ):
-        later.draft(bank, [Payment(shop, 1, "INV-3")], valid_hours=1)
 
 
 def test_the_check_of_a_new_holder_ends_with_two_of_three_nodes_down(network, client, shop):

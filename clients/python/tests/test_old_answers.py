@@ -9,45 +9,17 @@ import pytest
 from keyturn import (
     Client,
     Invalid,
-    NodeError,
     Payment,
     Timeout,
-    Verifier,
     Wallet,
     decode,
     encode,
     reader,
 )
-from keyturn.approving import Approval
 from keyturn.lacking import _Page
 from local_network import Counter, Gone, Meddler, Replayer
+from test_old_history import copy
 from test_payments import wait_for
-from test_sent_record import copy
-
-pytestmark = pytest.mark.versions(4, None)
-
-
-@pytest.mark.versions(4)
-def test_a_live_draft_is_not_called_void_by_a_node_that_is_behind(network, client, bank, shop):
-    behind = Replayer(network, bank.account)
-    client.pay(bank, shop, 1, "FIRST")
-    draft = client.draft(bank, [Payment(shop, 1, "SECOND")], valid_hours=1)
-    draft = draft.sign(bank, network.genesis)
-    for use in ("check_draft", "submit_draft"):
-        with first_node(network, behind, timeout_s=2) as gateway, pytest.raises(Timeout):
-            getattr(gateway, use)(draft)
-    threading.Timer(1, behind.catch_up).start()
-    with first_node(network, behind) as gateway:
-        assert gateway.submit_draft(draft)[0].settled
-
-
-@pytest.mark.versions(4)
-def test_a_draft_is_undecided_while_no_node_shows_what_came_before_it(network, client, bank, shop):
-    draft = client.draft(bank, [Payment(shop, 1, "SECOND")], valid_hours=1)
-    to_come = replace(draft, after=bytes([1]) * 32, history=None)
-    to_come = to_come._sign(bank, network.genesis, Approval)
-    with pytest.raises(NodeError, match="undecided"):
-        client.submit_draft(to_come)
 
 
 def test_a_payment_that_an_old_search_missed_is_still_earlier(
@@ -221,15 +193,3 @@ def first_node(network, transport, **options):
         transport=transport,
         **{"timeout_s": 300, "remember": False} | options,
     )
-
-
-@pytest.mark.versions(4)
-def test_a_repeated_list_fetches_no_receipt_until_its_proof_is_used(network, client, bank, shop):
-    payments = [Payment(shop, number % 3, f"PAY-{number}") for number in range(256)]
-    first = client.pay_many(bank, payments)
-    assert {receipt.settled for receipt in first} == {True, False}
-    with network.client(transport=(counter := Counter())) as other:
-        again = other.pay_many(bank, payments)
-        assert (again, counter.posted, counter.count("/v1/transfers/")) == (first, [], 0)
-        proved = Verifier(network.genesis).verify(again[7].proof)
-    assert proved.transfer.order == first[7].order

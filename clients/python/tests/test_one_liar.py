@@ -8,9 +8,7 @@ import json
 import os
 import secrets
 import shutil
-import struct
 import tempfile
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from datetime import UTC, datetime
@@ -25,7 +23,6 @@ from keyturn import Client, NodeError, Order, Pay, Payment, Signer, Timeout, Wal
 from keyturn.refusals import LASTING_CODES
 from local_network import LocalNetwork
 from spoiling import FAULTS, FURTHER_FAULTS, REFUSALS, Spoiler
-from test_payments import wait_for
 
 AT_ONCE = 6
 FURTHER_FAULTS_A_ROUTE = len(FURTHER_FAULTS) if "KEYTURN_EVERY_FAULT" in os.environ else 3
@@ -34,26 +31,17 @@ USES = []
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
-    yield from raised_to(4, tmp_path_factory)
-
-
-@pytest.fixture(scope="module")
-def network_of_version_5(tmp_path_factory):
-    yield from raised_to(5, tmp_path_factory)
-
-
-def raised_to(version, tmp_path_factory):
     """The account of its wallet `old` has paid both before and under protocol version 4."""
-    network = LocalNetwork(
-        tmp_path_factory.mktemp("network"), "--validators=1", version=3, window_blocks=3000
-    )
-    with network.running(), network.client(remember=False) as client:
-        old = network.fund(network.directory / "old")
-        client.pay(old, old.account, 1, "EARLY")
+    directory = tmp_path_factory.mktemp("network")
+    network = LocalNetwork(directory, "--validators=1", version=3, window_blocks=3000, release=True)
+    with network.running():
+        old = network.fund(directory / "old")
+        paying = ("transfer", "--from=old", "--to=old", "--amount=1", "--reference")
+        network.run(*paying, "EARLY")
         network.enact("--protocol-version=4")
-        client.pay(old, old.account, 1, "LATE")
-        if version > 4:
-            network.enact(f"--protocol-version={version}")
+        network.run(*paying, "LATE")
+        shutil.rmtree(old.directory / "sent")
+        network.upgrade()
         network.localnet("migrate", "--suite=hybrid")
         yield network
 
@@ -337,21 +325,6 @@ def test_one_node_that_refuses_or_drips_does_not_outlast_one_that_falters(networ
 
 
 @pytest.mark.parametrize(
-    "work",
-    [
-        payment_draft_for_a_signer_with_no_network,
-        python_pay_and_pay_many,
-        python_receipts_and_times,
-        python_draft_for_a_signer_with_no_network,
-    ],
-)
-def test_one_liar_costs_only_time_under_version_5(network_of_version_5, tmp_path, work):
-    spoil_each(
-        network_of_version_5, tmp_path, work, lambda routes: product(routes, FAULTS), is_harsh=False
-    )
-
-
-@pytest.mark.parametrize(
     ("work", "route", "fault"),
     [
         (payment_draft_of_new_holders, "GET /v1/accounts/*", "pruned"),
@@ -433,29 +406,3 @@ def test_one_node_of_three_does_not_vouch_for_a_new_holder(network, bank, tmp_pa
         pytest.raises(Timeout),
     ):
         client.draft_rekey(bank, keys)
-
-
-class Dripper(httpx.HTTPTransport):
-    """Lists a made-up order every half second."""
-
-    pages = 0
-
-    def handle_request(self, request):
-        if not request.url.path.endswith("/sent"):
-            return super().handle_request(request)
-        time.sleep(0.5)
-        self.pages, height = self.pages + 1, int(request.url.params["from"])
-        order = secrets.token_bytes(48) + struct.pack("<QB", height, 0)
-        return httpx.Response(200, content=struct.pack("<QQI", 0, height, 1) + order)
-
-
-def test_made_up_orders_do_not_keep_a_call_past_its_timeout(network, client, bank, shop):
-    wait_for(client, 60)
-    elsewhere = Wallet(bank.signer(bank.keys))
-    client.pay_many(elsewhere, [Payment(shop, 1, f"PAY-{number}") for number in range(60)])
-    with (
-        network.client(timeout_s=10, transport=(liar := Dripper())) as lone,
-        pytest.raises(Timeout),
-    ):
-        lone.pay(bank, shop, 1, "NEW")
-    assert 0 < liar.pages < 25

@@ -32,13 +32,6 @@ from keyturn import (
     make_reference,
 )
 from keyturn.keys import PublicKey
-from local_network import LocalNetwork
-
-
-@pytest.fixture(scope="module", params=[4, None])
-def network(request, tmp_path_factory):
-    with LocalNetwork(tmp_path_factory.mktemp("network"), version=request.param).running() as it:
-        yield it
 
 
 def signed(client, wallet, action, reference, blocks=200):
@@ -100,11 +93,9 @@ def test_another_payment_with_the_reference_is_a_conflict(client, bank, shop):
     assert by_statement.value.first.order == by_node.value.first.order == first.order
 
 
-def test_a_conflict_that_does_not_outlast_the_transfer_is_final_only_with_the_log(
-    client, bank, shop
-):
+def test_a_conflict_that_does_not_outlast_the_transfer_is_final(client, bank, shop):
     wait_for(client, client.pay(bank, shop, 10, "INV-1").height + 1)
-    with pytest.raises(Conflict if client.genesis.version >= 5 else NodeError, match="at height"):
+    with pytest.raises(Conflict, match="at height"):
         client.submit(signed(client, bank, Pay(shop, 20), "INV-1"))
 
 

@@ -7,16 +7,14 @@ from itertools import islice
 import httpx
 import pytest
 
-from keyturn import NodeError, Payment, ReceiptsPruned, Wallet
+from keyturn import NodeError
 from local_network import LocalNetwork
 
 
-@pytest.fixture(scope="module", params=[3, 4, None])
-def network(request, tmp_path_factory):
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
     options = ("--validators=1", "--body-blocks=1")
-    network = LocalNetwork(
-        tmp_path_factory.mktemp("network"), *options, version=request.param, window_blocks=100
-    )
+    network = LocalNetwork(tmp_path_factory.mktemp("network"), *options, window_blocks=100)
     with network.running():
         yield network
 
@@ -26,40 +24,6 @@ def prune(network, client):
     height, status = client.tip().height, f"{network.urls[0]}/v1/status"
     while httpx.get(status, trust_env=False, timeout=300).json()["earliest"]["bodies"] <= height:
         network.run("load", "--rate=50000", "--seconds=2", "--bulk=256", "--timeout=300")
-
-
-@pytest.mark.parametrize("network", [3, 4], indirect=True)
-def test_a_wallet_never_repeats_what_it_has_sent_whatever_since_says(
-    network, client, shop, tmp_path
-):
-    stored, old = (network.fund(tmp_path / name) for name in ("stored", "old"))
-    in_memory = Wallet(old.signer(old.keys))
-    for wallet, name in ((stored, "INV-1"), (old, "INV-2"), (old, "INV-2"), (in_memory, "INV-3")):
-        assert client.pay(wallet, shop, 1, name).settled
-    prune(network, client)
-    for wallet, name in ((stored, "INV-1"), (old, "INV-2"), (in_memory, "INV-3")) * 2:
-        with network.client() as other:
-            loaded = Wallet.load(wallet.directory) if wallet.directory else wallet
-            with pytest.raises(NodeError, match="pruned"):
-                other.pay(loaded, shop, 1, name, since=other.tip().height + 1)
-    assert [client.account(it.account).balance for it in (stored, old)] == [999, 998]
-
-
-@pytest.mark.parametrize("network", [4], indirect=True)
-def test_a_wallet_pays_on_from_the_record_that_either_client_has_kept(
-    network, client, shop, tmp_path
-):
-    bank = network.fund(tmp_path / "bank")
-    transfer = ("transfer", "--from", bank.directory, "--to=test:1", "--amount=1", "--reference")
-    client.pay_many(bank, [Payment(shop, 1, name) for name in "AB"])
-    prune(network, client)
-    network.run(*transfer, "C")
-    prune(network, client)
-    assert client.pay(bank, shop, 1, "D").settled
-    with pytest.raises(ReceiptsPruned, match="All payments are settled"):
-        client.pay_many(bank, [Payment(shop, 1, name) for name in "ABCDE"])
-    assert "settled" in network.attempt(*transfer, "A").stdout
-    assert client.account(bank.account).balance == 995
 
 
 def test_a_quiet_account_is_followed_after_its_last_entry_is_pruned(network, client, tmp_path):
@@ -86,7 +50,6 @@ def test_a_quiet_account_is_followed_after_its_last_entry_is_pruned(network, cli
         next(client.follow(payer.account, missed))
 
 
-@pytest.mark.parametrize("network", [5], indirect=True)
 def test_the_command_line_follows_from_now_and_pays_with_no_history(network, client, tmp_path):
     bank, payer = (network.fund(tmp_path / name) for name in ("bank", "payer"))
     pay = ("transfer", "--from", payer.directory, "--to", bank.directory, "--amount=5")

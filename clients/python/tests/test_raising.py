@@ -1,4 +1,4 @@
-"""A network that release 0.3 ran raises its version to 5, and nothing is paid twice."""
+"""A network that release 0.3 ran raises its version to 5 and to 6, and nothing is paid twice."""
 
 import shutil
 from dataclasses import replace
@@ -38,7 +38,7 @@ def restore(name, directory, *left_out):
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
     directory = tmp_path_factory.mktemp("network")
-    network = LocalNetwork(directory, "--validators=1", version=4)
+    network = LocalNetwork(directory, "--validators=1", version=4, release=True)
     shutil.rmtree(directory / "net/node0/data", ignore_errors=True)
     restore("home", directory / "net/node0", "config.toml")
     network.genesis = network.genesis.load(shutil.copy(GOLDEN / "genesis.json", directory / "net"))
@@ -47,6 +47,7 @@ def network(tmp_path_factory):
         network.localnet("start", 0)
         network.enact("--protocol-version=5")
         network.enact("--classical-accounts=open", "--block-ms=250")
+        network.upgrade()
         yield network
     finally:
         network.localnet("down")

@@ -28,17 +28,24 @@ from keyturn.sent import ZERO, Sent, link
 from keyturn.transfers import LONG_WINDOWS
 from local_network import LocalNetwork
 
-pytestmark = pytest.mark.versions(4, None)
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    """Of protocol version 4, which this client only reads."""
+    with LocalNetwork(tmp_path_factory.mktemp("network"), version=4, release=True).running() as it:
+        yield it
 
 
-@pytest.mark.versions(4)
 def test_rival_orders_take_effect_only_as_the_specification_says(network, client, bank, tmp_path):
     random, genesis = Random(4), network.genesis
     holders = [Wallet.create(tmp_path / it, it) for it in ("classical", "hybrid", "lattice")]
     signers = [holder.signer(holder.keys) for holder in holders]
     joint, sole = Joint.of(2, [signer.keys for signer in signers]), signers[1]
     owners = {owner.account_id: owner for owner in (joint, sole.keys)}
-    first = min(client.open(bank, it, 100, it.account_id[:16]).height for it in owners.values())
+    first = client.tip().height
+    for it in owners.values():
+        order = Order(bank.account, it.account_id[:16], first + 200, Open(it, 100))
+        post(network.urls[0], order.sign(bank.signer(bank.keys), genesis.hash))
 
     def draw_rival(account, stale):
         after = random.choice([None, account.sent.hash, account.sent.hash, stale])
@@ -64,7 +71,7 @@ def test_rival_orders_take_effect_only_as_the_specification_says(network, client
         stale = dict.fromkeys(owners, ZERO)
         # However the races end, each account has a long order.
         for account in map(client.account, owners):
-            client.submit_bulk(draw(account, ZERO, 500))
+            post(network.urls[0], draw(account, ZERO, 500))
         for _ in range(12):
             accounts = [client.account(account) for account in owners]
             rivals = [draw_rival(it, stale[it.id]) for it in accounts for _ in network.urls]
@@ -91,7 +98,6 @@ def test_rival_orders_take_effect_only_as_the_specification_says(network, client
 
 
 @pytest.mark.parametrize(("threshold", "count"), [(5, 6), (6, 6), (1, 7)])
-@pytest.mark.versions(4)
 def test_the_chain_and_the_client_agree_on_which_holders_fit(
     network, client, bank, threshold, count
 ):
@@ -106,16 +112,6 @@ def test_the_chain_and_the_client_agree_on_which_holders_fit(
         with pytest.raises(Invalid, match="do not fit"):
             joint.check_size(client.verifier.schedule.newest.version)
         assert client.receipt(order.id, allow_rejected=True).reason is Reason.BAD_KEYS
-
-
-@pytest.mark.versions(4)
-def test_holders_that_fit_only_under_version_5_are_refused_before_signing(client, bank, tmp_path):
-    joint = Joint.of(6, (Wallet.create(tmp_path / str(it), "ml-dsa-87").keys for it in range(6)))
-    with pytest.raises(Invalid, match="do not fit"):
-        client.open(bank, joint, 1, "OPEN")
-    with pytest.raises(Invalid, match="do not fit"):
-        client.draft_rekey(bank, joint)
-    assert client.look_up(bank.account, "OPEN") == []
 
 
 def test_notices_and_bulks_with_details_are_signed_as_version_5_says(tmp_path):

@@ -9,7 +9,6 @@ from keyturn import Conflict, Invalid, NodeError, TermsFile
 from keyturn.references import other_spellings, right_spelling
 from local_network import REPOSITORY
 
-VERSION = 6
 CASES = json.loads((REPOSITORY / "golden/spellings.json").read_bytes())
 RIGHT = "AAAADEFFXXX/TX-1"
 OTHERS = ["AAAADEFF/TX-1", "aaaadeff/TX-1", "AaaaDEffxxx/TX-1", "AAAADEFFXXX/ TX-1"]

@@ -1,8 +1,5 @@
 """The client across the activation of protocol version 3 on a real network."""
 
-from concurrent.futures import ThreadPoolExecutor
-from itertools import count
-
 import pytest
 
 from keyturn import (
@@ -17,44 +14,9 @@ from keyturn import (
     Transfer,
     Wallet,
     decode,
-    make_reference,
 )
 from keyturn.anchors import AnchorFile
-from local_network import Counter, LocalNetwork, Meddler
-
-
-@pytest.fixture(scope="module")
-def network(tmp_path_factory):
-    """It activates version 3 while one wallet pays."""
-    network = LocalNetwork(tmp_path_factory.mktemp("network"), version=2)
-    try:
-        network.localnet("up")
-        bank = network.fund(network.directory / "early", "lattice")
-        with network.client(remember=False) as client, ThreadPoolExecutor(1) as pool:
-            activation, receipts, payments = None, [], []
-            for number in count():
-                is_last = activation is not None and activation.done()
-                # Each round repeats all earlier payments.
-                payments += [Payment(bank.account, 1, f"PAY-{number}-{n}") for n in range(3)]
-                receipts.append(client.pay_many(bank, payments[-30:]))
-                activation = activation or pool.submit(network.enact, "--protocol-version=3")
-                if is_last:
-                    break
-            activation.result()
-        network.crossing = bank, payments, receipts
-        yield network
-    finally:
-        network.localnet("down")
-
-
-def test_no_payment_is_lost_or_doubled_across_the_activation(network, client, tmp_path):
-    bank, payments, receipts = network.crossing
-    sent = [entry.reference for entry in client.statement(bank.account).entries if entry.change < 0]
-    assert sorted(sent) == sorted(make_reference(payment.reference) for payment in payments)
-    for receipt, is_bare in ((receipts[0][0], False), (receipts[-1][-1], True)):
-        assert (receipt.proof.subject.transfer.signatures == b"") == is_bare
-        (tmp_path / "receipt").write_bytes(receipt.proof.to_bytes())
-        assert network.run("receipt", "verify", tmp_path / "receipt")["outcome"] == "settled"
+from local_network import Counter, Meddler
 
 
 def test_many_payments_go_in_bulks_unasked(network, shop, tmp_path):
@@ -71,8 +33,8 @@ def test_many_payments_go_in_bulks_unasked(network, shop, tmp_path):
 
 def test_a_payment_made_meanwhile_is_dropped_from_its_bulk_alone(network, client, bank, shop):
     def race(request, answer):
-        """Another machine pays just after this one has read the statement."""
-        if "/statement" in request.url.path and not raced:
+        """Another machine pays just after this one has read the account."""
+        if "/v1/accounts/" in request.url.path and not raced:
             raced.extend([client.pay(bank, shop, 1, "SAME"), client.pay(bank, shop, 9, "RIVAL")])
         return answer
 

@@ -3,6 +3,7 @@
 use itertools::Itertools;
 use keyturn_api::{ApiError, ErrorCode};
 use keyturn_chain::{AccountId, Checkpoint, Distrust, Height, Reference, Rejection, format_time};
+use keyturn_crypto::ProtocolVersion;
 use keyturn_files::FileError;
 
 use crate::{Dating, Record};
@@ -69,10 +70,10 @@ pub enum Error {
     )]
     SinceAboveTip { since: Height, tip: Height },
     #[error(
-        "this wallet has signed the reference {reference} in a draft that may still take effect. It \
-         is not signed again before the chain has reached height {after}"
+        "the network runs protocol version {0}, and this release pays only from version 6 on, so \
+         nothing is signed or sent. Use release 0.4.1 until its operators have raised the version"
     )]
-    SignedBefore { reference: Reference, after: Height },
+    OldVersion(ProtocolVersion),
     #[error(
         "the newest block that any node proves is {height}, from {age_s} s ago, and its node sees no \
          commits: the chain has halted, or the nodes are cut off from it"
@@ -294,7 +295,7 @@ impl Error {
             Self::Api { error, .. } if error.code == ErrorCode::NotFound => 3,
             Self::Api { .. } | Self::Reused { .. } | Self::Stale { .. } => 4,
             Self::SinceAboveTip { .. } | Self::File(_) | Self::MissingKey(_) => 4,
-            Self::Expired { .. } | Self::SignedBefore { .. } | Self::OtherCursor => 4,
+            Self::Expired { .. } | Self::OldVersion(_) | Self::OtherCursor => 4,
             Self::Voided | Self::NotYet { .. } | Self::Repeats | Self::Withdrawn => 4,
             Self::TooOld | Self::Unfit(_) | Self::NoStatement | Self::Busy | Self::Unsigned(_) => 4,
             Self::NoReceipt(_)
@@ -323,6 +324,7 @@ impl Error {
             Self::Stale { .. } => "stalled",
             Self::Expired { .. } => "expired",
             Self::Voided => "voided",
+            Self::OldVersion(_) => "old_version",
             Self::TooOld => "too_old",
             Self::NoStatement | Self::NoReceipt(_) | Self::Unindexed { .. } => "pruned",
             Self::Misspelt { .. } => "bad_input",
@@ -346,7 +348,7 @@ impl Error {
             Self::Api { error: ApiError { code: Conflict | TooOld | Expired, .. }, .. } => {
                 "undecided"
             }
-            Self::Reused { .. } | Self::NotYet { .. } | Self::SignedBefore { .. } => "undecided",
+            Self::Reused { .. } | Self::NotYet { .. } => "undecided",
             Self::Api { error, .. } => {
                 return serde_json::json!(error.code).as_str().unwrap_or_default().to_owned();
             }

@@ -43,8 +43,8 @@ pub struct Absence {
 }
 
 impl Absence {
-    /// For a payment that a search of all its sender's orders lacks, before protocol version 5.
-    pub(crate) fn before_log(through: Height) -> Self {
+    #[cfg(test)]
+    pub(crate) fn up_to(through: Height) -> Self {
         Self { through }
     }
 
@@ -100,7 +100,7 @@ impl Dating {
 }
 
 /// How far a search goes to prove that a payment has had no outcome.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Proof {
     /// It only asks the log.
     Unneeded,

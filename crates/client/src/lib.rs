@@ -45,7 +45,7 @@ pub use light::{
 };
 pub use lookup::Lookup;
 pub use passes::{Passes, Passholder, each_alone};
-pub use past::{Attempt, EarlierOrders, History, Point, ProvedState, Search, Signed, UsedNames};
+pub use past::{EarlierOrders, History, Point, ProvedState, Search, UsedNames};
 pub use pay::{
     Attempts, Counts, Form, Letter, Name, OnResult, Paid, PayOptions, Payment, Teller, Together,
 };

@@ -107,10 +107,27 @@ impl Light {
         Ok(self.has_log())
     }
 
+    /// Fails unless this release pays under the network's protocol version. It asks for the newest block
+    /// before it says no.
+    pub async fn require_live(&self) -> Result<()> {
+        if !self.version().is_live() {
+            Box::pin(self.tip()).await?;
+        }
+        Some(self.version())
+            .filter(|it| !it.is_live())
+            .map_or(Ok(()), |it| Err(Error::OldVersion(it)))
+    }
+
+    /// The present state of the account `id`, which is about to pay.
+    pub(crate) async fn live_sender(&self, id: AccountId) -> Result<Sender> {
+        self.require_live().await?;
+        Ok(Box::pin(self.sender(id)).await?.expect("a live version has the log"))
+    }
+
     /// The hash of the orders that the account `id` sent before protocol version 5, which no longer
-    /// changes. `None` before that version.
-    pub async fn frozen_record(&self, id: AccountId) -> Result<Option<Hash>> {
-        Ok(self.sender(id).await?.map(|sender| sender.account.sent().hash))
+    /// changes.
+    pub async fn frozen_record(&self, id: AccountId) -> Result<Hash> {
+        Ok(self.live_sender(id).await?.account.sent().hash)
     }
 
     /// Whether the account `id` is proved to be dated.

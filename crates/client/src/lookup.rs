@@ -1,6 +1,6 @@
 //! Looking up what became of a sender's reference.
 
-use keyturn_chain::{AccountId, Height, LogProof, LogReceipt, Order, Receipt, Reference};
+use keyturn_chain::{AccountId, Height, LogProof, LogReceipt, Receipt, Reference};
 use keyturn_names::is_of_transaction;
 
 use crate::fate::{Inquiry, Proof, Sought};
@@ -145,7 +145,7 @@ impl Light {
                 let keep = |it: LogProof| logged = Some(Sent::logged(&it.entry));
                 self.log_entries(sender, &[namesake], keep).await?;
                 return match logged {
-                    Some(sent) if self.is_transaction(&sent, None).await? => {
+                    Some(sent) if self.is_transaction(&sent).await? => {
                         Ok((self.evidence_of(sender, &sent).await?, Some(vec![sent.record])))
                     }
                     _ => found,
@@ -159,15 +159,8 @@ impl Light {
         Box::pin(self.outcomes_under(sender, [own, own], dating, search)).await
     }
 
-    /// Whether `sent` is the order of an ISO 20022 transaction. That takes its block, unless it is
-    /// `guess` but for its reference and its life.
-    pub(crate) async fn is_transaction(&self, sent: &Sent, guess: Option<Order>) -> Result<bool> {
-        let (reference, id) = (sent.reference, sent.record.id);
-        let guess = guess.map(|it| Order { reference, last_valid: id.last_valid(), ..it });
-        let order = match guess.filter(|it| it.id() == id) {
-            Some(order) => order,
-            None => self.receipt_of(&sent.record).await?.transfer.order,
-        };
+    async fn is_transaction(&self, sent: &Sent) -> Result<bool> {
+        let order = self.receipt_of(&sent.record).await?.transfer.order;
         Ok(is_of_transaction(&order, self.genesis().version))
     }
 

@@ -34,11 +34,14 @@ impl Light {
         (self.genesis().version <= ProtocolVersion::V5).then(|| text.in_quotes())
     }
 
-    /// A height by which release 0.4.0 has made its last payment in quotes. `None` while it still can.
-    pub(crate) fn end_of_quoted_orders(&self) -> Option<Height> {
+    /// The height by which all short orders had expired that were signed before `version`, once that is past.
+    pub(crate) fn end_of_orders_before(&self, version: ProtocolVersion) -> Option<Height> {
+        if self.genesis().version >= version {
+            return Some(Height::GENESIS);
+        }
         let schedule = self.schedule();
-        let too_new = schedule.committees().iter().find(|it| it.version > ProtocolVersion::V5);
-        too_new.map(|it| it.first_height)
+        let first = schedule.committees().iter().find(|it| it.version >= version)?;
+        Some(first.first_height + self.genesis().window_blocks).filter(|&it| it <= self.height())
     }
 
     /// All other references under which the payment `text` may have been made on this network.

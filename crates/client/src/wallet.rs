@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Duration, Instant, sleep};
 
 use crate::light::off_thread;
-use crate::{EarlierOrders, Error, Light, Notice, Passholder, Payer, Result, Search, Signed};
+use crate::{EarlierOrders, Error, Light, Notice, Passholder, Payer, Result, Search};
 
 const ACCOUNT_FILE: &str = "account.json";
 /// An empty file. It shows that the wallet has made later keys, also if those are in a token.
@@ -272,15 +272,6 @@ impl Wallet {
     /// A search of its orders from the height `since`.
     pub fn search(&self, since: Height) -> Search {
         Search { since, wallet: Some(self.directory.clone()), after: None }
-    }
-
-    /// What earlier releases have signed with it for `account`, which it may hold with others.
-    pub fn signed_for(&self, network: Hash, account: AccountId) -> Signed {
-        let dir = self.directory.join("signed");
-        match account == self.id {
-            true => Signed::new(&dir, network),
-            false => Signed::new(&dir.join(format!("for-{account}")), network),
-        }
     }
 
     pub(crate) fn directory(&self) -> &Path {

@@ -88,6 +88,8 @@ impl Readiness {
                 block.height > known && age < 2 * PROBE_PERIOD
             });
             let outage = if is_new { None } else { probe(light).await.err() };
+            let old = Some(light.version()).filter(|it| !it.is_live());
+            let outage = outage.or(old.map(|it| Error::OldVersion(it).into()));
             match (std::mem::replace(&mut *self.outage.lock(), outage.clone()), outage) {
                 (None, Some(now)) => tracing::warn!(cause = now.body.error.message, "not ready"),
                 (Some(_), None) => tracing::info!("ready again"),

@@ -62,9 +62,7 @@ impl Forecast {
     ) -> Result<Self> {
         // The balance comes first, so a row that another run pays meanwhile is never counted twice.
         let (account, height) = light.account(sender).await.map_err(Error::of_sender)?;
-        if payroll.is_atomic() && !light.has_log() {
-            return Err(Error::Refused("an atomic bulk needs protocol version 5".into()));
-        }
+        light.require_live().await?;
         let earlier = match purpose {
             Purpose::Sign | Purpose::SignFile => {
                 light.attempts_before_signing(sender, &payroll.payments, search).await

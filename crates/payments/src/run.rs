@@ -67,11 +67,14 @@ impl Run {
         let Recalled { begun, mut unnamed } = recall(file, light.network(), self);
         self.payroll.begun = begun;
         if !unnamed.is_empty() {
-            // Rows above this are of another network.
+            // Rows above this are of another network, and so are those with another time than their block's.
             let tip = light.tip().await?.height;
             unnamed.split_off(&tip.next());
-            self.payroll.begun = begun.filter(|&begun| begun <= tip);
-            self.learn_times(light, unnamed, notify).await;
+            self.learn_times(light, unnamed.keys().copied().collect(), notify).await;
+            unnamed.retain(|&height, time| {
+                self.time(height).zip(*time).is_none_or(|(it, own)| it == own)
+            });
+            self.payroll.begun = begun.into_iter().chain(unnamed.into_keys()).min();
         }
         Ok(())
     }
@@ -89,8 +92,7 @@ impl Run {
         self.unpaid_through = forecast.fates.iter().map(Fate::unpaid_through).collect();
         let Some(cause) = forecast.obstacle(payroll) else { return Ok(self.paid.contains(&None)) };
         // A signer has all the orders that the log lacks, and nodes have shown what the log has.
-        let has_asked_for_all = light.has_log() && self.purpose != Purpose::Submit;
-        if !has_asked_for_all && forecast.fates.contains(&Fate::Unshown) {
+        if self.purpose == Purpose::Submit && forecast.fates.contains(&Fate::Unshown) {
             let doubt = "these payments may have been made in blocks that the nodes have pruned; \
                          name a node that keeps all bodies, or has an archive";
             return Err(Error::Pruned(format!("{doubt}. Only if they were not: {cause}")));
@@ -121,16 +123,14 @@ impl Run {
             (self.paid[place], done) = (Some(paid.clone()), done + 1);
             notify(Notice::Ended { done, rows: self.paid.len() });
         };
-        let keyless = || Teller::without_keys(&client, self.sender);
         let (teller, together) = match sending {
             Sending::Sign(payer) if self.payroll.is_atomic() => {
-                let order =
-                    self.payroll.atomic_order(self.sender, light.last_valid(light.height()));
-                let signed = payer.sign(light.network(), Vec::from_iter(order)).await?;
-                (keyless(), Together::Signed(signed))
+                (Teller::of_payer(&client, *payer), Together::Whole)
             }
             Sending::Sign(payer) => (Teller::of_payer(&client, *payer), Together::Alone),
-            Sending::Signed(transfers) => (keyless(), Together::Signed(transfers)),
+            Sending::Signed(transfers) => {
+                (Teller::without_keys(&client, self.sender), Together::Signed(transfers))
+            }
         };
         let (search, known) = (Some(&self.search), Some(known));
         let options = PayOptions { together, on_result: Some(&mut note), search, known };

@@ -6,10 +6,9 @@ from typing import TYPE_CHECKING
 from . import frozen_list
 from .accounts import AccountProof
 from .columns import with_columns
-from .errors import AlteredDraft, Invalid, Unchecked, require
-from .old_records import wakes_after
-from .owners import Joint
-from .transfers import LONG_WINDOWS
+from .errors import AlteredDraft, Invalid, Unchecked, Voided, require
+from .live import require_live
+from .proofs import ByCertificate
 from .verifier import Verifier
 from .wallet import Wallet
 
@@ -26,27 +25,14 @@ class Approval:
 
 def approve_offline(draft: "Draft", verifier: Verifier, wallet: Wallet) -> Approval:
     """Goes by what the draft proves of itself, and by what the wallet holds."""
-    genesis = verifier.genesis
-    if draft.cancels or not draft.payments:
-        return Approval()
-    if draft.long:
+    if draft.payments and not draft.cancels:
         _require_unused_before_the_log(draft, verifier, wallet)
-        return Approval()
-    if draft.proves_unpaid():
-        earliest = max(0, draft.last_valid - LONG_WINDOWS * genesis.window_blocks)
-    else:
-        earliest = _unpaid_through(draft, verifier)
-    # A short order that is dated ahead could wake after this one has released its reference.
-    signed = wallet.old_signatures(draft.network, draft.sender)
-    references = {reference for intent in draft.intents for reference in intent.references}
-    if not isinstance(draft.keys, Joint) and wakes_after(signed, references) > earliest:
-        problem = (
-            "this wallet has signed one of the references in a draft that may still take effect"
-        )
-        raise Unchecked(
-            f"{problem}. {_REMEDY}, or draft the same references anew once that one has expired"
-        )
     return Approval()
+
+
+def require_todays_form(draft: "Draft") -> None:
+    if not draft.long:
+        raise Voided("the draft is from before protocol version 5; draft the same references anew")
 
 
 def _require_unused_before_the_log(draft: "Draft", verifier: Verifier, wallet: Wallet) -> None:
@@ -75,21 +61,8 @@ def _proved_account(draft: "Draft", verifier: Verifier) -> AccountProof:
     except Invalid as error:
         remedy = f"{_REMEDY}, or give the drafter's checkpoint"
         raise Unchecked(f"the draft's account is not proved: {error}. {remedy}") from None
+    # Only handovers show the version, and the last block of a committee may come before a later one.
+    header, versions = proof.block.header, [it.committee.version for it in proof.block.handovers]
+    if isinstance(proof.block.support, ByCertificate) and header.next_committee == header.committee:
+        require_live(max(versions, default=verifier.genesis.version))
     return proof.state
-
-
-def _unpaid_through(draft: "Draft", verifier: Verifier) -> int:
-    """The proved height of a short draft's history, which has none of its references.
-
-    A payment that is made after it holds its reference for as long as the draft lives.
-    """
-    if draft.after is not None or (history := draft.history) is None:
-        raise Unchecked(f"the draft does not show that its payments are unpaid. {_REMEDY}")
-    account = _proved_account(draft, verifier)
-    if history.hash != account.sent_record.hash:
-        raise AlteredDraft("the draft's history is not the sender's")
-    if draft.last_valid > (height := account.state.height) + verifier.genesis.window_blocks:
-        problem = f"the draft's history ends at height {height}, which is too early for it"
-        raise Unchecked(f"{problem}. Draft the same references anew")
-    draft.require_absent_from(history)
-    return height

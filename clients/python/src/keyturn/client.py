@@ -3,7 +3,6 @@
 import secrets
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import UTC, date, datetime, tzinfo
-from functools import partial
 from pathlib import Path
 from typing import NamedTuple, Self
 
@@ -11,11 +10,11 @@ import httpx
 
 from .accounts import Statement
 from .anchors import AnchorFile, default_directory
+from .approving import Approval
 from .blocks import Header
 from .connections import Connections
 from .details import NO_DETAILS, Details
 from .drafting import (
-    approve_online,
     check_draft,
     draft_cancel,
     draft_move,
@@ -353,7 +352,7 @@ class Client(TermsCalls):
         """Those of the payments that are not settled yet, for signing apart. It needs no key.
 
         A joint account's draft lasts 24 hours, and another's under one window. `valid_hours` gives
-        it up to 511 windows. Under version 4, any other order of the account then voids it.
+        it up to 511 windows.
         """
         search, lines = self._search(sender, since), _lines(account_of(sender), payments)
         return draft_payments(self._queries, search, account_of(sender), lines, valid_hours)
@@ -409,9 +408,8 @@ class Client(TermsCalls):
         """As `Draft.sign`, once `check_draft` has passed. Any error signs nothing."""
         _sender(draft.sender, wallet)
         self._queries.speak_for(holder)
-        account = check_draft(self._queries, self._search(wallet or holder), draft)
-        approve = partial(approve_online, draft, account, holder)
-        return draft._sign(holder, self.genesis, approve)
+        check_draft(self._queries, self._search(wallet or holder), draft)
+        return draft._sign(holder, self.genesis, Approval)
 
     def submit_draft(self, draft: Draft, wallet: Wallet | None = None) -> list[Result]:
         """Sends a signed draft, and returns a result for each payment. It is safe to repeat.

@@ -7,24 +7,23 @@ from dataclasses import replace
 from math import inf
 from pathlib import Path
 
-from .approving import Approval
-from .chained_drafts import orders_since_drafting, undecided
+from .approving import require_todays_form
 from .drafts import Draft, GrantPath, KeyChange, KeyClaim
 from .encoding import encode
 from .errors import AlteredDraft, NodeError, OrdersPruned, Voided, require
 from .grants import claim, read_grants
 from .intents import check_intents
 from .lines import Line
+from .live import live_account
 from .owners import Joint, Owner, strength_of
 from .queries import Queries
 from .reader import Account, Reader, VerifiedReceipt
 from .receivers import require_covered, require_known
 from .replaced import check_new_power, check_no_former_holder, check_unreplaced
-from .searching import Search, require_awake
-from .sent_history import fetch_history, fetch_proved_state, fresh_reference
+from .searching import Search
+from .sent_history import fetch_proved_state, fresh_reference
 from .signer import check_can_receive
 from .transfers import LONG_WINDOWS, MAX_BULK_PAYMENTS, Open, Pay
-from .wallet import Wallet
 
 # How long the holders of a joint account have to sign, unless the draft says otherwise.
 JOINT_HOURS = 24
@@ -37,7 +36,7 @@ def draft_payments(
 ) -> Draft:
     """Refuses a list that would meet a rejection, since that uses up its reference."""
     check_intents(sender, intents := [line.intent for line in lines])
-    account = queries.account(sender)
+    account = live_account(queries, sender)
     draft = _empty_draft(queries, account, hours, isinstance(account.keys, Joint))
     results, left, _ = search.sort_past_pruned(account, intents)
     shown, left = search.ask_nodes(account, left)
@@ -60,10 +59,9 @@ def draft_payments(
 def draft_order(
     queries: Queries, search: Search, sender: bytes, lines: Sequence[Line], atomic: bool = False
 ) -> Draft:
-    """One order of protocol version 5: a line that has an act, or an atomic bulk."""
+    """One order: a line that has an act, or an atomic bulk."""
     check_intents(sender, [line.intent for line in lines])
-    account = queries.account(sender)
-    require(account.log_since is not None, "this order needs protocol version 5")
+    account = live_account(queries, sender)
     for line in lines:
         if isinstance(line.act, Open):
             check_can_receive(line.act.keys, queries.trust.committee.version)
@@ -82,28 +80,20 @@ def _with_evidence(queries: Queries, account: Account, draft: Draft) -> Draft:
     """Adds what a signer with no node needs."""
     if not draft.payments:
         return draft
-    if draft.after is not None:
-        draft = replace(draft, history=fetch_history(queries, account))
-    elif proof := fetch_proved_state(queries, account.id):
-        proved = Account.of(proof.state, proof.block.header)
-        history = None if draft.long else fetch_history(queries, proved)
-        draft = replace(draft, history=history, proof=proof if draft.long or history else None)
-    if draft.history is None and draft.proof is None:
-        cost = "it must be signed with Client.sign_draft"
-        _log.warning("the draft's evidence is pruned or too long: %s", cost)
-    return draft
+    if (proof := fetch_proved_state(queries, account.id)) is None:
+        _log.warning("the draft's proof is too long: it must be signed with Client.sign_draft")
+    return replace(draft, proof=proof)
 
 
 def draft_move(queries: Queries, sender: bytes, payment: Pay, hours: float | None) -> Draft:
     """One payment under a reference that cannot have been used, so it needs no search."""
     encode(payment)
-    account, has_long_orders = queries.account(sender), queries.trust.committee.version >= 4
+    account = live_account(queries, sender)
     require(not account.dated, "a dated account needs no search; use Client.draft")
-    draft = _empty_draft(queries, account, hours, is_slow=has_long_orders)
+    draft = _empty_draft(queries, account, hours, is_slow=True)
     line = Line(payment.receiver, payment.amount, fresh_reference(account.sent.hash).hex(), 1)
     _require_no_rejection(queries, account, [line])
-    draft = replace(draft, payments=(line,))
-    return draft if draft.after else _with_evidence(queries, account, draft)
+    return _with_evidence(queries, account, replace(draft, payments=(line,)))
 
 
 def draft_cancel(queries: Queries, draft: Draft) -> Draft:
@@ -114,23 +104,21 @@ def draft_cancel(queries: Queries, draft: Draft) -> Draft:
     lines = tuple(line._replace(act=None) for line in draft.payments)
     if (change := draft.rekey or draft.claim) is not None:
         lines = (Line(draft.sender, 0, change.reference.hex(), 1),)
-    empty = _empty_draft(queries, queries.account(draft.sender), inf, is_slow=True)
+    empty = _empty_draft(queries, live_account(queries, draft.sender), inf, is_slow=True)
     return replace(empty, payments=lines, cancels=True)
 
 
 def draft_rekey(
     queries: Queries, sender: bytes, keys: Owner, hours: float | None, grants: str | Path | None
 ) -> Draft:
-    account = queries.account(sender)
+    account = live_account(queries, sender)
     check_unreplaced(queries, account, keys)
-    version = queries.trust.committee.version
-    check_can_receive(keys, version)
-    require(version >= 4 or not isinstance(keys, Joint), _needs_version_4("a joint account"))
+    check_can_receive(keys, queries.trust.committee.version)
     problem = "an account is as strong as its weakest holder, and may not get weaker"
     retired = queries.trust.committee.retired
     require(strength_of(keys, retired) >= strength_of(account.keys, retired), problem)
     check_no_former_holder(queries, account, keys)
-    draft = _empty_draft(queries, account, hours, is_slow=version >= 4)
+    draft = _empty_draft(queries, account, hours, is_slow=True)
     if grants is None:
         _require_not_frozen(queries, account)
         return replace(draft, rekey=KeyChange(secrets.token_bytes(16), keys))
@@ -144,18 +132,10 @@ def check_draft(queries: Queries, search: Search, draft: Draft) -> Account:
     genesis = queries.trust.genesis
     require(draft.network == genesis.hash, "the draft is for another network")
     # A node that has not reached the drafter's state knows nothing of the draft.
-    account = queries.account(draft.sender, at_least=draft.unpaid_through)
+    account = live_account(queries, draft.sender, at_least=draft.unpaid_through)
+    require_todays_form(draft)
     if draft.payments and not draft.cancels:
         _require_unpaid(search, draft, account)
-    if account.log_since is None:
-        # It would wake at the activation, when the search would be out of date.
-        require(not draft.long, "the draft needs protocol version 5, which is not in force")
-    elif draft.after is not None:
-        raise Voided("the draft is from before protocol version 5; draft it again")
-    if draft.after is not None and draft.after != account.sent.hash:
-        if orders_since_drafting(queries, draft, account) is None:
-            raise undecided()
-        raise Voided("another order of the account came before the draft; draft it again")
     if draft.last_valid <= account.height:
         raise Voided(f"the draft expired at height {draft.last_valid}; draft it again")
     require_keys(draft, account)
@@ -163,16 +143,10 @@ def check_draft(queries: Queries, search: Search, draft: Draft) -> Account:
         check_unreplaced(queries, account, draft.new_keys)
     if draft.opening is not None:
         check_new_power(queries, account, draft.opening)
-    life = genesis.window_blocks * (LONG_WINDOWS if draft.long or draft.after else 1)
+    life = genesis.window_blocks * LONG_WINDOWS
     blocks = draft.last_valid - account.height
     require(blocks <= life, f"the draft is dated ahead: it would wait for {blocks - life} blocks")
     return account
-
-
-def approve_online(draft: Draft, checked: Account, holder: Wallet) -> Approval:
-    if not isinstance(draft.keys, Joint):
-        require_awake(holder.old_signatures(draft.network, draft.sender), checked, draft.intents)
-    return Approval()
 
 
 def _require_unpaid(search: Search, draft: Draft, account: Account) -> None:
@@ -180,8 +154,7 @@ def _require_unpaid(search: Search, draft: Draft, account: Account) -> None:
     try:
         paid, left = search.sort(account, draft.intents)
     except OrdersPruned:
-        is_fresh = draft.long and draft.is_fresh_after(account.sent.hash)
-        if is_fresh or (draft.after == account.sent.hash and draft.proves_unpaid()):
+        if draft.is_fresh_after(account.sent.hash):
             return
         raise
     paid |= search.ask_nodes(account, left)[0]
@@ -218,26 +191,19 @@ def _require_not_frozen(queries: Queries, account: Account) -> None:
 def _empty_draft(queries: Queries, account: Account, hours: float | None, is_slow: bool) -> Draft:
     """`is_slow` if it takes several signers."""
     trust, hours = queries.trust, JOINT_HOURS if hours is None and is_slow else hours
-    version, blocks = trust.committee.version, trust.genesis.window_blocks
+    blocks = trust.genesis.window_blocks
     if hours is None:
         # A node that lags a little must accept it too.
         blocks -= blocks // 8
     else:
         require(isinstance(hours, int | float) and hours > 0, "valid_hours must be above 0")
-        require(version >= 4, _needs_version_4("valid_hours"))
         blocks = max(1, int(min(hours * 3600 / trust.block_s, (LONG_WINDOWS - 1) * blocks)))
-    is_logged = account.log_since is not None
     return Draft(
         network=trust.genesis.hash,
         sender=account.id,
         keys=account.keys,
         unpaid_through=account.height,
         last_valid=account.height + blocks,
-        long=is_logged,
-        after=None if hours is None or is_logged else account.sent.hash,
-        bulk_size=MAX_BULK_PAYMENTS if version >= 3 else 1,
+        long=True,
+        bulk_size=MAX_BULK_PAYMENTS,
     )
-
-
-def _needs_version_4(what: str) -> str:
-    return f"{what} needs protocol version 4, which is not in force"

@@ -10,7 +10,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Self
 
-from .approving import Approval, approve_offline
+from .approving import Approval, approve_offline, require_todays_form
 from .caching import cached_property
 from .clearing import Accept
 from .details import Details
@@ -28,7 +28,7 @@ from .intents import Intent
 from .lines import Line
 from .owners import Joint, Owner, owner_from_json
 from .proofs import Checkpoint
-from .references import Reference, in_columns, known_as, make_reference, require_ordinary
+from .references import Reference, make_reference, require_ordinary
 from .sent import link
 from .sent_history import ProvedState, SentHistory, is_fresh
 from .transfers import (
@@ -96,7 +96,7 @@ class Draft:
     after: bytes | None = None
     """Chains its orders under version 4: the hash of the sender's sent record when it was drafted."""
     history: SentHistory | None = field(default=None, repr=False)
-    """The sender's orders that lead to `after` or `proof`, by which a signer needs no node."""
+    """The sender's orders that lead to `after` or `proof`. Only earlier releases wrote it."""
     proof: ProvedState | None = field(default=None, repr=False)
     """The sender's state when it was drafted, unless it has an `after`."""
     bulk_size: int
@@ -261,6 +261,7 @@ class Draft:
     def _sign(self, wallet: Wallet, genesis: Genesis, approve: Callable[[], Approval]) -> Self:
         """`approve` raises unless the wallet may sign the payments."""
         self._check(genesis)
+        require_todays_form(self)
         if (empowered := self.opening.keys if self.opening else self.new_keys) is not None:
             wallet.require_unreplaced_in(empowered)
         signed, has_proved = self, False
@@ -320,26 +321,6 @@ class Draft:
         """Whether its one reference is such that no order which leads to that hash can have it."""
         return len(self.references) == 1 and is_fresh(self.references[0], sent_hash)
 
-    def proves_unpaid(self) -> bool:
-        """Whether it shows that its references are absent from the orders that lead to `after`.
-
-        It raises `Invalid` if it shows that one of them is among those.
-        """
-        if self.after is None:
-            return False
-        if self.history is None:
-            return self.is_fresh_after(self.after)
-        self._check_history()
-        self.require_absent_from(self.history)
-        return True
-
-    def require_absent_from(self, history: SentHistory) -> None:
-        for line in self.payments:
-            is_unused = history.references.isdisjoint(known_as(line.reference))
-            if history.early_references:
-                is_unused &= history.early_references.isdisjoint(in_columns(line.reference))
-            require(is_unused, f"{line.name} has had an outcome")
-
     def _check_history(self) -> None:
         if self.history is not None and self.after not in (None, self.history.hash):
             raise AlteredDraft("the draft's history does not lead to its `after`")
@@ -375,12 +356,6 @@ class Draft:
 
     def _check(self, genesis: Genesis) -> None:
         require(self.network == genesis.hash, "the draft is for another network")
-        if self.after is None and not self.long:
-            # Its drafter could date it so that it wakes after the payment was made another way.
-            problem = "a draft of a joint account must be long, and this one has no `after`"
-            require(not isinstance(self.keys, Joint), problem)
-            problem = "the draft would be valid for longer than a reference is held"
-            require(self.last_valid <= self.unpaid_through + genesis.window_blocks, problem)
         if self.rekey:
             self._proving(self.rekey).check(self.rekey.proofs)
         if self.approvals:

@@ -40,6 +40,10 @@ class Fork(KeyturnError):
     """Two different blocks of one height are both proved. Nothing on this network can be trusted."""
 
 
+class OldVersion(KeyturnError):
+    """The network runs a protocol version before 6, so nothing was signed or sent."""
+
+
 class KeyFileError(KeyturnError):
     """A key file or wallet cannot be used."""
 

@@ -47,7 +47,7 @@ class Gatherer:
         trust, created_ms = self._queries.trust, intent.details.created_ms
         near_s = trust.genesis.window_blocks * trust.block_s / 8
         is_timely = created_ms is None or abs(created_ms / 1000 - time.time()) < near_s
-        return trust.committee.version >= 5 and isinstance(intent.action, Pay) and is_timely
+        return isinstance(intent.action, Pay) and is_timely
 
     def pay(self, search: Search, wallet: Wallet, intent: Intent) -> Result:
         check_intents(wallet.account, [intent])

@@ -72,7 +72,7 @@ def check_intents(sender: bytes, intents: Sequence[Intent]) -> None:
 
 
 def require_fit(account: Account, intents: Sequence[Intent]) -> None:
-    """Refuses what the account's kind, or its network's version, does not have."""
+    """Refuses what the account's kind does not have."""
     # The log must keep what became of terms.
     settles_terms = all(it.details.created_ms is None for it in intents) and any(
         isinstance(it.action, Accept) for it in intents
@@ -83,12 +83,7 @@ def require_fit(account: Account, intents: Sequence[Intent]) -> None:
         )
         if not (is_of_terms := settles_terms or withdraws_terms):
             require_ordinary(intent.reference)
-        if account.log_since is None:
-            problem = (
-                "a memo, `created`, a dated account or a cancellation needs protocol version 5"
-            )
-            require(not intent.order(account.id, 0).needs_version_5, problem)
-        elif account.dated and not isinstance(
+        if account.dated and not isinstance(
             intent.action, Rekey | Claim | Issue | Redeem | Suspend
         ):
             problem = "a dated account's payment needs `created`, and the same one on every try"

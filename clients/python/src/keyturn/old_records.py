@@ -4,9 +4,8 @@ Once nodes have pruned an account's orders, its record is their only copy.
 """
 
 import logging
-import re
 import sqlite3
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from contextlib import closing
 from dataclasses import dataclass
 from hashlib import sha256
@@ -24,7 +23,7 @@ from .transfers import OUTCOMES
 
 _BUCKETS, _SUM_BYTES = 4096, 16
 _SUMMARY_ROW, _SENT_HASH_ROW, _RECENT_ROW = range(_BUCKETS, _BUCKETS + 3)
-_BUCKET_ITEM, _RECENT_ITEM, _ATTEMPT = Struct("16s32sQ"), Struct("<QI32s16sB"), Struct("<16sQ")
+_BUCKET_ITEM, _RECENT_ITEM = Struct("16s32sQ"), Struct("<QI32s16sB")
 
 _log = logging.getLogger("keyturn")
 
@@ -48,20 +47,6 @@ def records_in(
         except (Invalid, KeyFileError, OSError, UnicodeError, sqlite3.Error) as error:
             _log.warning("cannot use the record of orders in %s: %s", path, error)
     return sorted(records, key=lambda record: -record.mark.end)
-
-
-def wakes_after(directory: Path | None, references: Collection[bytes]) -> int:
-    """The highest height above which a signature on one of these, by a part of `signed/`, counts."""
-
-    def unpack(data: bytes, count: int) -> list[tuple[bytes, int]]:
-        return list(_ATTEMPT.iter_unpack(data[: count * _ATTEMPT.size]))
-
-    heights = [0]
-    for file in directory.glob("*.run") if directory else ():
-        if name := re.fullmatch(r"1-([0-9a-f]{16})-([0-9]{1,19})", file.stem):
-            run = Run(file, int(name[1], 16), int(name[2]), 169, unpack)
-            heights += (height for _, height in run.find(references))
-    return max(heights)
 
 
 @dataclass(frozen=True)

@@ -11,15 +11,15 @@ from .errors import (
     Reused,
     TooFewSignatures,
     UsedUnseen,
-    require,
 )
 from .intents import Intent, check_intents, payments_among
+from .live import OLDEST_LIVE, live_account
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
 from .receivers import require_covered, require_known, warn_if_frozen
 from .replaced import check_never_held, check_new_power
 from .results import Conflict, Result, is_settled, receipt_in
-from .searching import Search, require_awake
+from .searching import Search
 from .tally import Tally
 from .transfers import MAX_BULK_PAYMENTS, Claim, Order, Pay, Rekey, Transfer
 from .wallet import Wallet
@@ -73,7 +73,6 @@ def pay_together(
     tally = Tally(queries, len(intents))
     with tally.noting_doubt(), _running(queries, search, wallet, tally) as run:
         account, run.together = run.account(), len(intents)
-        require(account.log_since is not None, "an atomic bulk needs protocol version 5")
         try:
             run.pay_group(account, run.sort(account, intents))
         except NodeError as error:
@@ -114,12 +113,12 @@ class _Run:
 
     def account(self) -> Account:
         sender = self._wallet.account
-        if self._queries.trust.committee.version >= 5:
-            # Any height of that version is safe to sign at, so one node's answer will do.
+        if self._queries.trust.committee.version >= OLDEST_LIVE:
+            # Any height that has the log is safe to sign at, so one node's answer will do.
             account = self._queries.ask(lambda reader: reader.account(sender))
             if account.log_since and self._wallet.holds(account.keys):
                 return account
-        return self._queries.account(sender)
+        return live_account(self._queries, sender)
 
     def sort(self, account: Account, intents: Sequence[Intent]) -> list[Intent]:
         """Takes the results that a search finds, and returns the payments that may be signed."""
@@ -127,7 +126,6 @@ class _Run:
         self._tally.take(results)
         results, unpaid = self._search.refuse_misspelt(account, unpaid)
         self._tally.take(results)
-        require_awake(self._wallet.old_signatures(self._genesis.hash), account, unpaid)
         return unpaid
 
     def require_all_or_none(self, intents: Sequence[Intent]) -> None:
@@ -142,11 +140,10 @@ class _Run:
         """Sends none if it foresees a rejection, since that uses up its reference."""
 
         def check(due: Sequence[Intent]) -> None:
-            require_awake(self._wallet.old_signatures(self._genesis.hash), account, due)
             require_covered(account, payments := payments_among(due))
             require_known(self._queries, {payment.receiver for payment in payments})
 
-        account = self._queries.account(self._wallet.account)
+        account = live_account(self._queries, self._wallet.account)
         results, unpaid, lack = self._search.sort_past_pruned(account, intents)
         self._tally.take(results)
         results, unpaid = self._search.refuse_misspelt(account, unpaid)
@@ -195,8 +192,6 @@ class _Run:
                 self._tally.take(results)
 
     def _sign(self, account: Account, intents: Sequence[Intent]) -> list[Transfer]:
-        # Before version 5, none of these has had an outcome up to the account's height. So an
-        # attempt that commits holds its reference past this expiry, whether alone or in a bulk.
         # Calls with other slots sign other orders, so each can tell whose has settled.
         window = self._genesis.window_blocks
         latest = account.height + window
@@ -206,12 +201,11 @@ class _Run:
         if isinstance(action, Rekey) and not self._wallet.knows_as_newer(action.keys, account.keys):
             check_never_held(self._queries, account, action.keys, self._wallet.first_keys)
         check_new_power(self._queries, account, action, is_own=True)
-        has_bulks = self._queries.trust.committee.version >= 3
         if self.together:
             if len(orders) < self.together:
                 raise NodeError("conflict", _PART_USED)
             orders = [Order.atomic(orders)]
-        elif has_bulks and len(orders) > 1 and all(isinstance(o.action, Pay) for o in orders):
+        elif len(orders) > 1 and all(isinstance(o.action, Pay) for o in orders):
             starts = range(0, len(orders), MAX_BULK_PAYMENTS)
             orders = [Order.bulk(orders[at : at + MAX_BULK_PAYMENTS]) for at in starts]
         signer = self._wallet.signer_for(action.keys if isinstance(action, Claim) else account.keys)

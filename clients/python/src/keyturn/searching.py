@@ -1,19 +1,17 @@
 """Finds the outcomes that the chain would not stop from being repeated, before anything is signed.
 
-Before protocol version 5 those are all of the sender's. From then on they are those before it.
+Those are the sender's orders from before protocol version 5, and those under other spellings.
 """
 
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
-from pathlib import Path
 
 from . import frozen_list, old_records
 from .columns import with_columns
 from .earlier import receipts_of, results_of
 from .errors import Invalid, NodeError, OrdersPruned, Timeout
 from .intents import Intent, NewReference, require_fit
-from .kept import Folder, write_first
 from .log import LogEntry
 from .looking_up import (
     behind_claims,
@@ -60,7 +58,6 @@ class Search:
             wallet.directory if wallet else None,
         )
         self._names = names
-        self._owner = wallet.account if wallet else None
         self._is_whole, self._drawn_after = new is None, new.drawn_after if new else None
         self._uses, self._mark = Uses(), Mark.after(new.drawn_after) if new else OPENING
 
@@ -189,12 +186,9 @@ class Search:
         first_height = since if is_late else account.log_since or account.height + 1
         return [*earlier, *among(Uses(map(use_in, own_entries(queries, account, first_height))))]
 
-    def keep(self, account: Account, receipts: Sequence[VerifiedReceipt]) -> None:
-        """Notes its own orders, which a later search may need once nodes have pruned them."""
-        if account.log_since is None:
-            orders = [it.sent_order() for it in receipts]
-            write_first(self._folders(account), lambda it: it.add(orders))
-        elif account.dated and self._is_whole:
+    def keep(self, account: Account) -> None:
+        """Notes a dated account's payments, which a later search needs once nodes have pruned them."""
+        if account.dated and self._is_whole:
             queries = self._queries.with_timeout(self._queries.nodes.patience_s)
             # If this fails, the next search reads them.
             with suppress(NodeError, Timeout):
@@ -260,19 +254,7 @@ class Search:
                 raise OrdersPruned(*error.args) from None
             self._uses = recorded
         self._mark = Mark.after(account)
-        if account.log_since is None and self._is_whole:
-            uses = [*self._uses.items()]
-            write_first(self._folders(account), lambda it: it.advance(self._mark, uses))
         return self._uses
-
-    def _folders(self, account: Account) -> list[Folder]:
-        """Where its orders may be kept. The wallet of a search may be only a holder's."""
-        trust, own = self._queries.trust, self._wallet if self._owner == account.id else None
-        tops = (
-            own and own / "sent",
-            trust.sent_directory and trust.sent_directory / account.id.hex(),
-        )
-        return [Folder(top, trust.genesis.hash, account.id) for top in tops if top]
 
     def _from_records(self, account: Account) -> Uses | None:
         trust = self._queries.trust
@@ -287,16 +269,6 @@ class Search:
                 ) is not None:
                     return Uses([*record.uses, *map(Use.of, later)])
         return None
-
-
-def require_awake(signed: Path | None, account: Account, intents: Sequence[Intent]) -> None:
-    """Release 0.2 signed drafts that were dated ahead, which could wake after a payment made now."""
-    if account.log_since is None:
-        references = {reference for intent in intents for reference in intent.references}
-        if (height := old_records.wakes_after(signed, references)) > account.height:
-            problem = "this wallet has signed one of the references in a draft that may take effect"
-            remedy = f"Submit that draft, or try again once the chain has passed height {height}"
-            raise NodeError("undecided", f"{problem} later. {remedy}")
 
 
 def _without(intents: Sequence[Intent], results: Mapping[bytes, Result]) -> list[Intent]:

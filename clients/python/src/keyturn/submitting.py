@@ -3,16 +3,16 @@
 import time
 from collections.abc import Sequence
 
-from .chained_drafts import orders_since_drafting, settled_before, turn_of, undecided
 from .columns import with_columns
 from .deadline import Deadline
 from .drafting import require_keys
 from .drafts import Draft
 from .earlier import results_of
-from .errors import KeyFileError, NodeError, OrdersPruned, Timeout, Voided, require
+from .errors import KeyFileError, NodeError, OrdersPruned, Voided, require
 from .intents import Intent, payments_among
+from .live import live_account
 from .looking_up import own_entries, use_in
-from .past import Use, Uses
+from .past import Uses
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
 from .receivers import require_covered
@@ -23,8 +23,8 @@ from .sending import require_no_repeat
 from .tally import Tally
 from .transfers import Order, Transfer, first_valid
 
-# A node gives these for an order that may have its outcome already, or whose turn it has not seen.
-_UNSETTLING = ("out_of_turn", "expired", "pruned", "stale", "conflict")
+# A node gives these for an order that may have its outcome already.
+_UNSETTLING = ("expired", "pruned", "stale", "conflict")
 
 
 def submit_signed(queries: Queries, search: Search, transfer: Transfer) -> list[Result]:
@@ -35,7 +35,7 @@ def submit_signed(queries: Queries, search: Search, transfer: Transfer) -> list[
     tally = Tally(queries, len(members))
     with tally.noting_doubt(), queries.trust.turn_to_submit(members[0].id.hex()):
         # A payment that the search is too early for must hold its reference until this one expires.
-        account = queries.account(order.sender)
+        account = live_account(queries, order.sender)
         if order.after is None and not order.long and order.last_valid > account.height + window:
             time.sleep(queries.trust.block_s)
             account = queries.account(order.sender)
@@ -96,10 +96,10 @@ class Submission:
     def _run(self, deadline: Deadline) -> None:
         draft, refusal, count, at_least = self._draft, None, 0, 0
         while self._open():
-            account = self._queries.account(draft.sender, at_least=at_least)
-            turn = 0 if draft.after is None else turn_of(draft, account)
-            is_at_odds = turn is None or (draft.claim is None and draft.keys != account.keys)
-            end = self._catch_up(account, turn)
+            account = live_account(self._queries, draft.sender, at_least=at_least)
+            is_at_odds = draft.claim is None and draft.keys != account.keys
+            self._search_past(account)
+            end = self._end(account)
             if end or is_at_odds or refusal or draft.new_keys:
                 self._tally.take(self._search.ask_nodes(account, self._open())[0])
             # The first search of a long draft can take longer than the limit.
@@ -115,21 +115,14 @@ class Submission:
                 # These nodes have not reached the state that it was drafted on.
                 at_least = draft.unpaid_through
                 continue
-            if turn is None:
-                raise undecided()
             require_keys(draft, account)
             if refusal and count == len(self._results):
-                if draft.after is None or refusal.code not in ("out_of_turn", "pruned"):
-                    raise refusal
-                # That node has not seen the block of the order before.
-                deadline.sleep(self._queries.trust.block_s)
-                if deadline.left() <= 0:
-                    raise Timeout(f"no node took the draft in time; {refusal}")
+                raise refusal
             if not self._tally.has_sent:
                 self._foresee(account)
-            unsent = self._unsent(account, turn)
+            unsent = self._unsent(account)
             try:
-                self._send(account, unsent, deadline)
+                self._tally.send(self._search, account, unsent, deadline, _UNSETTLING)
                 refusal = None
             except NodeError as error:
                 refusal, count = error, len(self._results)
@@ -144,57 +137,34 @@ class Submission:
         for intent in self._open():
             check_new_power(self._queries, account, intent.action)
 
-    def _unsent(self, account: Account, turn: int) -> list[Transfer]:
+    def _unsent(self, account: Account) -> list[Transfer]:
         """The orders that are still to be sent. It raises if one would repeat a payment."""
-        unsent, is_chained = [], self._draft.after is not None
-        for transfer, members in list(zip(self._transfers, self._members, strict=True))[turn:]:
-            if is_chained or any(member.reference not in self._results for member in members):
+        unsent = []
+        for transfer, members in zip(self._transfers, self._members, strict=True):
+            if any(member.reference not in self._results for member in members):
                 require_no_repeat(members, self._results, account, self._window)
                 unsent.append(transfer)
         return unsent
 
-    def _send(self, account: Account, transfers: Sequence[Transfer], deadline: Deadline) -> None:
-        if self._draft.after is None:
-            self._tally.send(self._search, account, transfers, deadline, _UNSETTLING)
-            return
-        for transfer in transfers:
-            self._tally.send(self._search, account, [transfer], deadline, _UNSETTLING)
-            deadline.restart()
-            results = (self._results[member.reference] for member in transfer.order.members())
-            if not all(isinstance(it, VerifiedReceipt) and it.settled for it in results):
-                return
-
-    def _catch_up(self, account: Account, turn: int | None) -> str | None:
-        """Takes what a search finds. Returns why the rest can never take effect, if that is so."""
-        draft = self._draft
-        if draft.after is not None and turn is not None:
-            since_drafting: list[Use] | None = settled_before(draft, turn)
-        else:
-            receipts = (it for it in self._results.values() if isinstance(it, VerifiedReceipt))
-            known = sorted(receipt.sent_order() for receipt in receipts)
-            since_drafting = orders_since_drafting(self._queries, draft, account, known)
-        if since_drafting:
-            self._take(Uses(since_drafting))
-        self._search_past(account, has_whole_life=since_drafting is not None)
-        if draft.after is not None and account.log_since:
+    def _end(self, account: Account) -> str | None:
+        """Why the rest can never take effect, if that is so."""
+        if self._draft.after is not None:
             return "it was drafted before protocol version 5"
-        if turn is None and since_drafting is not None:
-            return "another order of the account came before it, or was rejected"
-        is_expired = account.height >= draft.last_valid
-        return f"it expired at height {draft.last_valid}" if is_expired else None
+        is_expired = account.height >= self._draft.last_valid
+        return f"it expired at height {self._draft.last_valid}" if is_expired else None
 
-    def _search_past(self, account: Account, has_whole_life: bool) -> None:
+    def _search_past(self, account: Account) -> None:
         """Searches the sender's orders. If some are pruned, it relies on the signers for those
-        before the draft. `has_whole_life` if the orders since the draft are accounted for."""
+        before the draft."""
         draft = self._draft
-        if not self._open() or ((has_whole_life or draft.long) and not draft.payments):
+        if not self._open() or (draft.long and not draft.payments):
             return
         try:
             self._tally.take(self._search.sort(account, self._open())[0])
         except OrdersPruned:
-            if draft.cancels or (not draft.proves_unpaid() and draft.since > 0):
+            if draft.cancels or draft.since > 0:
                 raise
-            if not (has_whole_life or draft.long):
+            if not draft.long:
                 # `unpaid_through` is not signed, so the search covers the orders' whole life too.
                 first = min(draft.unpaid_through + 1, self._first_valid())
                 self._take(Uses(map(use_in, own_entries(self._queries, account, first))))

@@ -68,7 +68,7 @@ class Tally:
                 it for it in [*sending.results.values()] if isinstance(it, VerifiedReceipt)
             ]:
                 trust.acknowledge(max(it.height for it in receipts))
-                search.keep(sender, receipts)
+                search.keep(sender)
 
     @contextmanager
     def noting_doubt(self) -> Iterator[None]:

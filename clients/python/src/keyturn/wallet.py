@@ -222,11 +222,6 @@ class Wallet:
             _write_wallet(directory, Identity(keys), Signer(*private), self._passphrase)
             _log.warning("back up %s now: it holds the only keys of a new account", directory)
 
-    def old_signatures(self, network: bytes, account: bytes | None = None) -> Path | None:
-        """Where earlier releases noted what it signed, as its own or as a holder of `account`."""
-        other = f"for-{account.hex()}" if account and account != self.account else ""
-        return self.directory and self.directory / "signed" / other / network.hex()
-
     def _store(
         self,
         directory: Path,

@@ -28,23 +28,6 @@ impl Point {
 }
 
 impl Light {
-    /// Whether the proved `account` has sent an order after `point`. Another hash alone does not show
-    /// that, since the state may be from before `point`.
-    pub async fn has_sent_after(&self, account: &Account, point: Point) -> Result<bool> {
-        if let Some(orders) = self.listed_orders(account, &[point], &Notify::new()).await {
-            return Ok(!orders.is_empty());
-        }
-        let (from, last) = (point.height.next(), account.sent().height);
-        if last < from {
-            return Ok(false);
-        }
-        let entries = match self.statement(account.posting.account, from, last).await {
-            Err(error) if error.is_pruned() => return Ok(false),
-            statement => statement?.entries,
-        };
-        Ok(point.leads_to(account, &Vec::from_iter(entries.iter().filter_map(Sent::of))))
-    }
-
     /// The orders that lead to the proved `account` from one of `points`, which share a height, if a
     /// node has them on its disk. The hash does not cover their heights, so they come with none.
     /// It signals `lack` when a node fails to give them.

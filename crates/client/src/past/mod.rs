@@ -1,7 +1,6 @@
 //! Searching what an account sent before protocol version 5, when the chain forgot its references
 //! (journal/paying-without-state.md).
 
-mod dormant;
 mod earlier;
 mod heights;
 pub(crate) mod kept;
@@ -22,7 +21,6 @@ use keyturn_chain::{AccountId, Height, Reference, TransferId};
 use keyturn_crypto::Hash;
 use tokio::time::sleep;
 
-pub use self::dormant::{Attempt, Signed};
 pub use self::earlier::EarlierOrders;
 pub(crate) use self::earlier::Sieve;
 pub use self::offline::{History, ProvedState};
@@ -49,11 +47,6 @@ impl Search {
     /// A search for a sender whose wallet is elsewhere.
     pub fn since(since: Height) -> Self {
         Self { since, wallet: None, after: None }
-    }
-
-    /// What earlier releases have signed with its wallet.
-    pub fn signed(&self, network: Hash) -> Option<Signed> {
-        self.wallet.as_ref().map(|wallet| Signed::new(&wallet.join("signed"), network))
     }
 }
 
@@ -103,12 +96,6 @@ impl Wanted {
         let mut sorted: Vec<_> = references.collect();
         sorted.sort_unstable();
         Self { sorted, expired_by: None }
-    }
-
-    pub fn extend(&mut self, references: Vec<(Reference, u32)>) {
-        self.sorted.extend(references);
-        self.sorted.sort_unstable();
-        self.sorted.dedup();
     }
 
     pub fn references(&self) -> impl Iterator<Item = Reference> {
@@ -168,15 +155,15 @@ impl Light {
     /// The references of `sender`'s orders that the Python client of release 0.1 can have made.
     pub(crate) async fn early_references_in(
         &self,
-        sender: AccountId,
+        sender: &Sender,
         extent: Extent<'_>,
     ) -> Result<HashSet<Reference>> {
         if !self.may_have_columns() {
             return Ok(HashSet::new());
         }
-        let to = self.end_of_search(Height::GENESIS).await?;
         let wanted = Wanted { sorted: Vec::new(), expired_by: Some(self.end_of_early_orders()) };
-        let early = self.unlogged(sender, None, &wanted, extent, to).await?;
+        let early =
+            self.unlogged(sender.id(), Some(sender), &wanted, extent, sender.height).await?;
         Ok(early.iter().map(|sent| sent.reference).collect())
     }
 

@@ -31,7 +31,7 @@ impl ProvedState {
     /// In hex, it fits in a file that a signer reads.
     const MAX_BYTES: usize = 256 << 20;
 
-    /// Whether it is of protocol version 5, so that the account's sent record is frozen.
+    /// Whether it is of protocol version 5 or later, so that the account's sent record is frozen.
     pub fn has_log(&self) -> bool {
         self.state.state.log.is_some()
     }
@@ -50,16 +50,6 @@ impl History {
         let start =
             self.entries.iter().fold(Hash::default(), |hash, entry| entry.hash_after(&hash));
         self.orders.iter().fold(start, |hash, order| order.hash_after(&hash))
-    }
-
-    /// The references that the account has used.
-    pub fn references(&self) -> impl Iterator<Item = Reference> {
-        self.early_references().chain(self.orders.iter().map(|order| order.reference))
-    }
-
-    /// Those that it used before protocol version 4.
-    pub fn early_references(&self) -> impl Iterator<Item = Reference> {
-        self.entries.iter().filter_map(SentOrder::of).map(|order| order.reference)
     }
 
     /// A new reference that no history of `after` can hold, since that hash would have to cover

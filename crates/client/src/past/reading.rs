@@ -74,7 +74,7 @@ impl Light {
 }
 
 impl Reading<'_> {
-    /// All orders. It goes on from the newest record that is of this history, and then keeps the result.
+    /// All orders. It goes on from the newest record that is of this history.
     async fn whole(&self, wallet: Option<&Path>) -> Result<Vec<Sent>> {
         let (light, sender, path) = (self.light.clone(), self.sender, wallet.map(Path::to_owned));
         let mut records = off_thread(move || light.records(sender, path.as_deref())).await;
@@ -94,17 +94,9 @@ impl Reading<'_> {
                 }
                 read => read?,
             };
-            let Some((later, end)) = read else { continue };
+            let Some((later, _)) = read else { continue };
             orders.extend(later);
-            if self.light.has_log() {
-                return Ok(orders);
-            }
-            let (light, path) = (self.light.clone(), wallet.map(Path::to_owned));
-            let keep = move || {
-                light.keep_whole(sender, path.as_deref(), end, &orders);
-                orders
-            };
-            return Ok(off_thread(keep).await);
+            return Ok(orders);
         }
         Err(failure.expect("every history starts at the opening"))
     }

@@ -82,7 +82,7 @@ impl Name {
     pub fn former(&self) -> Vec<Reference> {
         match &self.kind {
             Kind::Text { text, also } => [&text.former(), &also[..]].concat(),
-            Kind::Transaction(it) => [&it.text.former(), &it.spellings[..]].concat(),
+            Kind::Transaction(it) => [it.text.former(), self.live_spellings()].concat(),
             Kind::Bytes | Kind::Lasting | Kind::Drawn => Vec::new(),
         }
     }
@@ -91,7 +91,7 @@ impl Name {
     pub(super) fn live_spellings(&self) -> Vec<Reference> {
         match &self.kind {
             Kind::Text { text, .. } => text.other_spellings(),
-            Kind::Transaction(it) => it.spellings.clone(),
+            Kind::Transaction(it) => it.spellings.iter().copied().chain(it.claim).collect(),
             Kind::Bytes | Kind::Lasting | Kind::Drawn => Vec::new(),
         }
     }
@@ -107,6 +107,11 @@ impl Name {
 
     pub(super) fn any_text(&self) -> Option<&ReferenceText> {
         self.text().or(self.as_transaction().map(|it| &it.text))
+    }
+
+    /// Whether it names a transaction with a BIC, in any spelling.
+    pub(super) fn has_bic(&self) -> bool {
+        self.any_text().and_then(|it| it.transaction()).is_some_and(|it| it.has_bic())
     }
 
     pub(super) fn is_lasting(&self) -> bool {

@@ -73,8 +73,7 @@ impl Packing {
     pub fn orders(self, mut payments: &[Payment]) -> Result<Vec<Order>> {
         let Self { sender, last_valid, version, .. } = self;
         if !version.has(Rule::CreditTransfers) {
-            let size = if version.has(Rule::Bulks) { Order::MAX_MEMBERS } else { 1 };
-            return Ok(Payment::orders(payments, sender, last_valid, size));
+            return Ok(Payment::orders(payments, sender, last_valid, Order::MAX_MEMBERS));
         }
         let mut orders = Vec::new();
         while let Some(some) =

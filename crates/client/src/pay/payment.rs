@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
-use keyturn_chain::{AccountId, Action, Details, End, Height, Order, Pledge, Reference, Verdict};
+use keyturn_chain::{
+    AccountId, Action, Details, End, Height, Life, Order, Pledge, Reference, Verdict,
+};
 use keyturn_crypto::MessageKey;
 use keyturn_names::Claim;
 
 use super::Name;
+use super::run::Seen;
 
 /// Every attempt must have the same name, action and details.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -74,16 +77,25 @@ impl Payment {
     }
 
     /// Its order, and those of its other forms.
-    pub(super) fn forms(
-        &self,
-        sender: AccountId,
-        last_valid: Height,
-    ) -> impl Iterator<Item = Order> {
+    fn forms(&self, sender: AccountId, last_valid: Height) -> impl Iterator<Item = Order> {
         let others = self.other_forms.iter().cloned().map(move |Form { action, details }| Order {
             details,
             ..Order::new(sender, self.reference(), last_valid, action)
         });
         [self.order(sender, last_valid)].into_iter().chain(others)
+    }
+
+    /// The order `seen`, if that is an attempt at this payment in any form and under any name.
+    pub(super) fn attempt_at(
+        &self,
+        sender: AccountId,
+        Seen { sent, after }: &Seen,
+    ) -> Option<Order> {
+        let (reference, id) = (sent.reference, sent.record.id);
+        let life = if id.is_long() { Life::Long } else { Life::Window };
+        let life = after.clone().map_or(life, Life::After);
+        let attempt = |own| Order { reference, life: life.clone(), ..own };
+        self.forms(sender, id.last_valid()).map(attempt).find(|it| it.id() == id)
     }
 
     /// Whether `other`, which has its reference, is this payment in any form. A hold may have another count

@@ -7,9 +7,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use keyturn_chain::Height;
 use tokio::time::sleep;
 
+use super::run::slots;
 use crate::Light;
 
 const PAUSE: Duration = Duration::from_millis(20);
@@ -50,27 +50,21 @@ impl Drop for Turn {
 /// The remainder that all of one run's last valid heights leave. It is held until it is dropped.
 #[derive(Debug)]
 pub(super) struct Slot {
-    number: u64,
-    count: u64,
+    pub number: u64,
     _lock: Option<File>,
 }
 
 impl Slot {
     /// One that no other run on this machine holds, or else any.
     pub fn take(light: &Light) -> Self {
-        let count = light.genesis().window_blocks / 16 + 1;
+        let count = slots(light.genesis().window_blocks);
         let first = rand::random_range(0..count);
         let dir = light.state_dir("slots").filter(|dir| fs::create_dir_all(dir).is_ok());
         let hold = |number: u64| {
             let lock = File::create(dir.as_ref()?.join(number.to_string())).ok()?;
-            lock.try_lock().is_ok().then(|| Self { number, count, _lock: Some(lock) })
+            lock.try_lock().is_ok().then(|| Self { number, _lock: Some(lock) })
         };
         let free = (first..count).chain(0..first).find_map(hold);
-        free.unwrap_or(Self { number: first, count, _lock: None })
-    }
-
-    /// Its last height up to `latest`.
-    pub fn last_valid(&self, latest: Height) -> Height {
-        latest.back((latest.0 + self.count - self.number) % self.count)
+        free.unwrap_or(Self { number: first, _lock: None })
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use keyturn_api::ErrorCode;
-use keyturn_chain::{Action, LogProof, Outcome, Receipt, Transfer};
+use keyturn_chain::{LogProof, Receipt, Transfer};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -11,7 +11,6 @@ use tokio::time::Instant;
 use super::Driver;
 use crate::Error;
 use crate::failover::{Failover, TicketId};
-use crate::record::Sent;
 
 /// The last word on a submitted payment.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -128,19 +127,6 @@ impl Pending {
         let answer = self.answer.as_mut().expect("a payment is answered once").await;
         self.answer = None;
         answer.expect("only this can give up the wait")
-    }
-
-    /// The receipt of the hold that `proof` shows, if this is another hold and any node has that. Only
-    /// it tells whether they differ in more than their count of blocks.
-    pub(crate) async fn rival_hold(&self, proof: &LogProof) -> Option<Box<Receipt>> {
-        let (order, first) =
-            (&self.submitted.transfer.order.member(self.member), Sent::logged(&proof.entry).record);
-        let are_holds =
-            matches!(order.action, Action::Hold { .. }) && first.outcome == Outcome::Held;
-        if !are_holds || proof.entry.is_of(order) {
-            return None;
-        }
-        Box::pin(self.driver.light.receipt_of(&first)).await.ok().map(Box::new)
     }
 
     /// Whether every send so far was answered with "busy", so that no honest node has taken it. The

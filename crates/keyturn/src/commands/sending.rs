@@ -179,10 +179,10 @@ pub async fn report_paid(
     };
     let report = async {
         match light.receipt_of(&record).await {
-            Err(error) if error.is_pruned() && light.has_log() && out.is_none() => {
+            Err(error) if error.is_pruned() && out.is_none() => {
                 Ok(report_without_receipt(light, order, &record).await)
             }
-            Err(error) if error.is_pruned() && light.has_log() => {
+            Err(error) if error.is_pruned() => {
                 let logged = light.log_receipt(order.sender, order.reference).await.ok();
                 let own = logged.filter(|it| it.proof.entry.transfer == record.id).ok_or(error)?;
                 report_subject(light, Subject::Logged(own.naming(&order).into()), out).await

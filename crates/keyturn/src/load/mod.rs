@@ -14,7 +14,7 @@ use std::time::{Duration, SystemTime};
 
 use keyturn_chain::{AccountKind, Checkpoint, Genesis, Height};
 use keyturn_client::{Client, Light, Options};
-use keyturn_crypto::{Rule, Suite};
+use keyturn_crypto::Suite;
 
 pub use self::gateways::{Endpoint, Endpoints, Payees};
 pub use self::monitor::Monitor;
@@ -165,14 +165,8 @@ impl Load {
             Ok(_) = client.light().tip() => {}
         }
         let (light, is_reached) = (client.light(), client.light().height() > Height::GENESIS);
-        if self.bulk > 1 && is_reached && !light.version().has(Rule::Bulks) {
-            let cause = format!("bulks need protocol version 3, and this is {}", light.version());
-            return Err(failure(BAD_INPUT, cause));
-        }
-        if self.kind == AccountKind::Dated && is_reached && !light.has_log() {
-            let cause =
-                format!("dated accounts need protocol version 5, and this is {}", light.version());
-            return Err(failure(BAD_INPUT, cause));
+        if is_reached {
+            light.require_live().await?;
         }
         let sort = (self.suite, self.kind);
         if sort != (Suite::CLASSICAL, AccountKind::Lasting) && !self.are_opened {

@@ -104,15 +104,17 @@ fn a_damaged_anchor_is_named_and_one_that_cannot_be_kept_is_a_warning() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_payment_finds_the_one_node_that_keeps_the_past() {
     before_and_from_version_4(quick(1)).iter().for_each(find_the_past);
 }
 
 fn find_the_past(init: &Init) {
-    let sandbox = Sandbox::new();
+    let sandbox = Sandbox::of_release();
     let net = sandbox.network(init);
     let (api, pay) = (&net.network.validators[0].api, format!("{PAY} --reference rent"));
     let first = sandbox.ok(&pay);
+    sandbox.upgrade(&net);
     // This machine's record of the account's orders goes with them.
     sandbox.forget_anchors();
     let pruning = [(); 7].map(|()| Relay::new(api, HISTORY, Fault::Refuse(ErrorCode::Pruned)));

@@ -227,11 +227,13 @@ fn a_false_balance_or_a_shortened_statement_is_caught() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn with_no_statement_to_search_a_named_payment_is_not_sent() {
-    let sandbox = Sandbox::new();
+    let sandbox = Sandbox::of_release();
     let net = sandbox.network(&crate::support::version_4(quick(1)));
     // An account that has sent nothing can prove that with no statement.
     sandbox.ok("transfer --from test:0 --to test:1 --amount 1");
+    let net = sandbox.upgrade(&net);
     sandbox.forget_anchors();
     let pruned =
         Relay::new(&net.network.validators[0].api, HISTORY, Fault::Refuse(ErrorCode::Pruned));

@@ -159,15 +159,10 @@ fn only_a_bad_receipt_fails_a_run() {
 }
 
 #[test]
-fn bulks_count_as_their_payments_and_need_version_3() {
-    let (old, sandbox) = (Sandbox::new(), Sandbox::new());
+fn bulks_count_as_their_payments() {
+    let sandbox = Sandbox::new();
     let load = format!("{LOAD} --rate 250 --seconds 2 --bulk 16 --timeout 150 --history rows");
-    old.network(&keyturn::localnet::Init {
-        protocol_version: Some(keyturn_crypto::ProtocolVersion(1)),
-        ..quick(1)
-    });
-    assert!(old.fails("bad_input", &load).contains("version 3"));
-    sandbox.network(&crate::paying::version_3(2));
+    sandbox.network(&crate::paying::short_window(2));
     assert_eq!(counts(&sandbox.ok(&load)), [500, 500, 0, 0, 0]);
     let rows = history(&sandbox, "rows");
     assert!(rows.chunks(16).all(|bulk| bulk.iter().all(|row| row.from == bulk[0].from)));

@@ -19,47 +19,38 @@ fn with_bank(init: &Init) -> (Sandbox, keyturn::localnet::Localnet) {
 }
 
 #[test]
-#[ignore = "needs release 0.3, in KEYTURN_RELEASE_0_3"]
-fn a_file_is_signed_offline_singly_or_in_bulks_and_paid_once() {
-    for (version, signatures) in [(1, 299), (3, 2)] {
-        let protocol_version = Some(keyturn_crypto::ProtocolVersion(version));
-        let (sandbox, _net) = with_bank(&Init { protocol_version, ..quick(1) });
-        write_payments(&sandbox, 300);
-        sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference invoice-7");
-        let drafted = sandbox.ok(&format!("{DRAFT} day.csv"));
-        assert_eq!((&drafted["rows"], &drafted["earlier"]), (&299.into(), &1.into()));
-        sandbox.fails("bad_input", "payment submit draft");
-        sandbox.fails("bad_input", &format!("{SIGN} --expect-total 300"));
-        sandbox.fails("bad_input", "payment sign draft --from test:0 --out signed");
+fn a_file_is_signed_offline_in_bulks_and_paid_once() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    write_payments(&sandbox, 300);
+    sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference invoice-7");
+    let drafted = sandbox.ok(&format!("{DRAFT} day.csv"));
+    assert_eq!((&drafted["rows"], &drafted["earlier"]), (&299.into(), &1.into()));
+    sandbox.fails("bad_input", "payment submit draft");
+    sandbox.fails("bad_input", &format!("{SIGN} --expect-total 300"));
+    sandbox.fails("bad_input", "payment sign draft --from test:0 --out signed");
 
-        // Only its drafts have the history that these versions take.
-        crate::version_4::run_old(&sandbox, &format!("{DRAFT} day.csv"));
-        let mut offline = sandbox.command(crate::support::BINARY);
-        offline.args(format!("{SIGN} --genesis net/genesis.json --json").split(' '));
-        let signed: serde_json::Value =
-            serde_json::from_slice(&offline.output().unwrap().stdout).unwrap();
-        assert_eq!(signed["signatures"], signatures);
-        let text = fs::read_to_string(sandbox.path("signed")).unwrap();
-        fs::write(
-            sandbox.path("changed"),
-            text.replacen(r#""amount": "1""#, r#""amount": "9""#, 1),
-        )
+    let mut offline = sandbox.command(crate::support::BINARY);
+    offline.args(format!("{SIGN} --genesis net/genesis.json --json").split(' '));
+    let signed: serde_json::Value =
+        serde_json::from_slice(&offline.output().unwrap().stdout).unwrap();
+    assert_eq!(signed["signatures"], 2);
+    let text = fs::read_to_string(sandbox.path("signed")).unwrap();
+    fs::write(sandbox.path("changed"), text.replacen(r#""amount": "1""#, r#""amount": "9""#, 1))
         .unwrap();
-        assert!(sandbox.fails("bad_input", "payment submit changed").contains("was changed"));
+    assert!(sandbox.fails("bad_input", "payment submit changed").contains("was changed"));
 
-        // One of them is also paid by another way in the meantime.
-        sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference invoice-9");
-        for earlier in [1, 299] {
-            let paid = sandbox.ok("payment submit signed");
-            assert_eq!((&paid["settled"], &paid["earlier"]), (&299.into(), &earlier.into()));
-        }
-        assert_eq!(sandbox.ok("account show bank")["balance"], "700");
+    // One of them is also paid by another way in the meantime.
+    sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference invoice-9");
+    for earlier in [1, 299] {
+        let paid = sandbox.ok("payment submit signed");
+        assert_eq!((&paid["settled"], &paid["earlier"]), (&299.into(), &earlier.into()));
     }
+    assert_eq!(sandbox.ok("account show bank")["balance"], "700");
 }
 
 #[test]
-fn a_signature_that_comes_too_late_pays_nothing_and_none_outlives_the_window() {
-    let (sandbox, net) = with_bank(&crate::support::version_4(short_window(1)));
+fn a_signature_that_comes_too_late_pays_nothing_and_none_lies_dormant() {
+    let (sandbox, net) = with_bank(&short_window(1));
     let draft = format!("{DRAFT} --to test:1 --amount 5 --reference rent");
     let last_valid = sandbox.ok(&draft)["last_valid"].as_u64().unwrap();
     sandbox.ok(SIGN);
@@ -69,7 +60,7 @@ fn a_signature_that_comes_too_late_pays_nothing_and_none_outlives_the_window() {
     assert_eq!(sandbox.ok("account show bank")["balance"], "1000");
 
     let text = fs::read_to_string(sandbox.path("draft")).unwrap();
-    let longer = text.replace(&format!("\"last_valid\": {last_valid}"), "\"last_valid\": 9999");
+    let longer = text.replace(&format!("\"last_valid\": {last_valid}"), "\"last_valid\": 999999");
     fs::write(sandbox.path("draft"), longer).unwrap();
-    assert!(sandbox.fails("bad_input", SIGN).contains("paid twice"));
+    assert!(sandbox.fails("bad_input", SIGN).contains("dormant"));
 }

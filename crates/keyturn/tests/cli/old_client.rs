@@ -1,16 +1,15 @@
-//! The command line of release 0.3 on a network that has gone on to protocol version 5.
+//! The command line of release 0.3 on a network that has gone on to protocol version 6.
 
 use keyturn::localnet::Init;
 use keyturn_crypto::ProtocolVersion;
 
-use crate::operators::{activation, pass};
 use crate::support::{Sandbox, quick};
 use crate::version_4::{invoice, run_old};
 
 #[test]
-#[ignore = "needs release 0.3, in KEYTURN_RELEASE_0_3"]
-fn release_0_3_fails_under_version_5_with_no_verdict_and_no_payment() {
-    let sandbox = Sandbox::new();
+#[ignore = "needs releases 0.3 and 0.4.1, in KEYTURN_RELEASE_0_3 and KEYTURN_RELEASE_0_4"]
+fn release_0_3_fails_under_version_6_with_no_verdict_and_no_payment() {
+    let sandbox = Sandbox::of_release();
     let net = sandbox.network(&Init { protocol_version: Some(ProtocolVersion::V4), ..quick(1) });
     for words in [
         "account new shop",
@@ -21,7 +20,7 @@ fn release_0_3_fails_under_version_5_with_no_verdict_and_no_payment() {
     ] {
         run_old(&sandbox, words);
     }
-    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 5"));
+    sandbox.upgrade(&net);
 
     let (paid, unpaid) = (invoice("test:0", 0), invoice("test:0", 1));
     for words in [

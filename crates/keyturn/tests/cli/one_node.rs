@@ -97,8 +97,9 @@ fn a_proposal_is_made_anew_if_its_height_passes_and_the_operator_named_none() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_height_in_a_nodes_list_of_orders_is_reported_only_once_it_is_proved() {
-    let sandbox = Sandbox::new();
+    let sandbox = Sandbox::of_release();
     let net = sandbox.network(&crate::support::version_4(quick(1)));
     write_payments(&sandbox, 20);
     wait_blocks(&net, 0, 2);
@@ -110,6 +111,7 @@ fn a_height_in_a_nodes_list_of_orders_is_reported_only_once_it_is_proved() {
         Vec::from_iter(results.lines().skip(1).map(|it| it.split(',').nth(7).unwrap().to_owned()))
     };
     let paid = heights("");
+    let net = sandbox.upgrade(&net);
     sandbox.forget_anchors();
     let backdate: fn(&mut SentPage) =
         |page| page.orders.iter_mut().for_each(|it| it.0.height = Height(1));

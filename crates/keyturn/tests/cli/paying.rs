@@ -165,15 +165,11 @@ fn a_wrong_command_line_is_answered_in_json_too() {
     assert!(sandbox.fails("bad_input", "account show test:0").contains("net/test-accounts.json"));
 }
 
-pub fn version_3(validators: usize) -> Init {
-    Init { protocol_version: Some(keyturn_crypto::ProtocolVersion::V3), ..short_window(validators) }
-}
-
 #[test]
 fn a_file_in_bulks_is_safe_to_kill_and_to_reorder() {
     const ROWS: usize = 40_000;
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&version_3(2));
+    let net = sandbox.network(&short_window(2));
     write_payments(&sandbox, ROWS);
     let entries = || sandbox.ok("account show test:0")["entries"].as_u64().unwrap();
     // Each run groups the rows differently, while bulks of the one before may still be on their way.

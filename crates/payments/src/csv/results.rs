@@ -1,7 +1,7 @@
 //! The file of a run's results.
 
 use std::cell::LazyCell;
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{self, Write};
 use std::path::Path;
 
@@ -74,10 +74,10 @@ pub fn write_results<W: Write>(
 /// What the results of an earlier run add to what the chain shows.
 #[derive(Default)]
 pub(crate) struct Recalled {
-    /// Their first height, if they are of a list that shares a row with the present one.
+    /// Their first height that names this network, if they are of a list that shares a row with the present one.
     pub begun: Option<Height>,
-    /// The heights of the rows that name no network. Only those blocks' times show whose they are.
-    pub unnamed: BTreeSet<Height>,
+    /// The heights and times of the rows that name no network. Only those blocks' times show whose they are.
+    pub unnamed: BTreeMap<Height, Option<u64>>,
 }
 
 pub(crate) fn recall(file: &Path, network: Hash, run: &Run) -> Recalled {
@@ -88,10 +88,12 @@ pub(crate) fn recall(file: &Path, network: Hash, run: &Run) -> Recalled {
         return Recalled::default();
     }
     let height = |[_, _, _, height, ..]: &Cells| height.parse().ok();
-    let unnamed = rows.values().filter(|[.., network]| network.is_empty());
+    let time = |[.., time, _]: &Cells| time.parse().ok().map(|Created(time)| time);
+    let (unnamed, named): (Vec<_>, Vec<_>) =
+        rows.values().partition(|[.., network]| network.is_empty());
     Recalled {
-        begun: rows.values().filter_map(height).min(),
-        unnamed: unnamed.filter_map(height).collect(),
+        begun: named.into_iter().filter_map(height).min(),
+        unnamed: unnamed.into_iter().filter_map(|it| Some((height(it)?, time(it)))).collect(),
     }
 }
 

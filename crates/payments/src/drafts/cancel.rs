@@ -39,6 +39,7 @@ impl Document {
                          within a window, or is voided by that version or by any other order";
             return Err(Error::Refused(cause.into()));
         }
+        light.require_live().await?;
         let (account, height) = light.account(self.sender).await.map_err(Error::of_sender)?;
 
         let change = self.rekey.as_ref().map(|it| it.reference);
@@ -53,7 +54,6 @@ impl Document {
         });
         let empty = Self::empty(light, self.sender, account.keys, height);
         Ok(Self {
-            format: Form::Version5,
             cancel: true,
             last_valid: height + longest_life(light),
             payments: self

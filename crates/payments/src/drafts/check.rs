@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
 
 use keyturn_chain::{Account, Genesis, Height, Order, Reference, Trust};
-use keyturn_client::{Attempts, Fate, History, Light, Paid, ProvedState, Search, Signed, Wallet};
+use keyturn_client::{Attempts, Fate, Light, Paid, ProvedState, Search, Wallet};
 use keyturn_crypto::{ProtocolVersion, Rule};
 use rayon::prelude::*;
 
@@ -49,31 +49,22 @@ impl Check<'_> {
         let own = self.wallet.filter(|wallet| wallet.id == self.document.sender);
         let search = &own.map_or_else(Search::default, |it| it.search(Height::GENESIS));
         let (document, payroll) = (self.document, self.payroll);
-        document.require_safe_life(self.genesis.window_blocks)?;
         let height = self.require_live(light).await?;
         let (frozen, mut is_unpaid) = (light.frozen_record(document.sender).await?, true);
         document.check_new_holders(light).await?;
         if document.is_fresh(payroll, frozen) {
-            // Under version 5 a draft stays live once it is paid.
-            is_unpaid = frozen.is_none();
+            // A draft stays live once it is paid.
+            is_unpaid = false;
         } else if self.pays() {
-            match light.attempts_before_signing(document.sender, &payroll.payments, search).await {
-                Ok(Attempts { fates, .. }) => {
-                    let ended = fates.iter().position(|fate| !fate.is_open());
-                    if let Some(Paid::Refused(cause)) = ended.and_then(|at| fates[at].paid()) {
-                        return Err(cause.into());
-                    }
-                    self.refuse_used(ended)?;
-                    is_unpaid = !fates.contains(&Fate::Unshown);
-                }
-                Err(error) if error.is_pruned() && document.has_own_history() => {
-                    self.search_history()?;
-                }
-                Err(error) => return Err(Error::of_search(error)),
+            let attempts =
+                light.attempts_before_signing(document.sender, &payroll.payments, search);
+            let Attempts { fates, .. } = attempts.await.map_err(Error::of_search)?;
+            let ended = fates.iter().position(|fate| !fate.is_open());
+            if let Some(Paid::Refused(cause)) = ended.and_then(|at| fates[at].paid()) {
+                return Err(cause.into());
             }
-        }
-        if let Some(signed) = self.signed_alone().filter(|_| frozen.is_none()) {
-            light.require_none_dormant(&signed, self.references().into_keys()).await?;
+            self.refuse_used(ended)?;
+            is_unpaid = !fates.contains(&Fate::Unshown);
         }
         let blocks = document.last_valid.since(height);
         let seconds = light.block_time().mul_f64(blocks as f64).as_secs();
@@ -82,23 +73,20 @@ impl Check<'_> {
 
     /// Has the draft itself prove that it is unpaid.
     pub fn offline(&self, trust: &mut Trust) -> Result<Cleared> {
-        let (Self { document, payroll, .. }, window) = (self, self.genesis.window_blocks);
-        document.require_safe_life(window)?;
+        self.require_todays_form()?;
         if !self.pays() {
             return Ok(Cleared(Ground::NoPayments));
         }
-        if document.format != Form::Early {
-            return self.search_before_log(trust).map(|()| Cleared(Ground::History));
+        self.search_before_log(trust).map(|()| Cleared(Ground::History))
+    }
+
+    fn require_todays_form(&self) -> Result<()> {
+        let cause = "it was drafted before protocol version 5, and may have been paid. This release signs \
+                     no such draft";
+        match self.document.format {
+            Form::Early => Err(self.to_draft_anew(Error::Voided, cause)),
+            Form::Version5 | Form::Act | Form::Atomic => Ok(()),
         }
-        let earliest = if document.has_own_history() || document.is_fresh(payroll, None) {
-            document.last_valid.back(Order::LONG_WINDOWS * window)
-        } else {
-            self.end_of_history(trust)?
-        };
-        self.search_history()?;
-        // The history shows what has taken effect. A short signature may still be waiting to.
-        self.refuse_signed_above(earliest)?;
-        Ok(Cleared(Ground::History))
     }
 
     fn pays(&self) -> bool {
@@ -109,15 +97,20 @@ impl Check<'_> {
     fn search_before_log(&self, trust: &mut Trust) -> Result<()> {
         let Self { document, payroll, genesis, .. } = self;
         if genesis.version.has(Rule::LastingReferences) {
-            return Ok(());
+            // Nothing rests on this proof but the version.
+            let proof = document.proof.as_ref().filter(|_| !genesis.version.is_live());
+            let height = proof.and_then(|it| it.0.verify(trust).ok()).map(|it| it.1);
+            return height.map_or(Ok(()), |height| require_live_at(trust, height));
         }
         let Some(proof) = document.proof.as_ref().filter(|proof| proof.0.has_log()) else {
             let cause =
                 "it does not prove the sender's state under version 5. Name nodes that check it";
             return Err(Error::Unchecked(cause.into()));
         };
-        let frozen = self.proved_sender(&proof.0, trust)?.0.sent();
-        if frozen.count == 0 || document.is_fresh(payroll, Some(frozen.hash)) {
+        let (account, height) = self.proved_sender(&proof.0, trust)?;
+        require_live_at(trust, height)?;
+        let frozen = account.sent();
+        if frozen.count == 0 || document.is_fresh(payroll, frozen.hash) {
             return Ok(());
         }
         let list = self.wallet.map(|wallet| wallet.earlier_orders(frozen.hash)).transpose()?;
@@ -141,10 +134,7 @@ impl Check<'_> {
         trust: &mut Trust,
     ) -> Result<(&'p Account, Height)> {
         let (account, height) = proof.verify(trust).map_err(|error| {
-            let remedy = match self.document.format {
-                Form::Early => "Give the drafter's --checkpoint, or draft it with --valid-hours",
-                Form::Version5 | Form::Act | Form::Atomic => "Give the drafter's --checkpoint",
-            };
+            let remedy = "Give the drafter's --checkpoint";
             self.to_draft_anew(
                 Error::Unchecked,
                 format_args!("its history is not proved: {error}. {remedy}"),
@@ -156,59 +146,17 @@ impl Check<'_> {
         Ok((account, height))
     }
 
-    /// The proved height of a short draft's history. A payment that is made after it holds its
-    /// reference for as long as the draft lives.
-    fn end_of_history(&self, trust: &mut Trust) -> Result<Height> {
-        let document = self.document;
-        let (None, Some(history), Some(proof)) =
-            (document.after, &document.history, &document.proof)
-        else {
-            let cause = "before protocol version 5, only nodes can show that its payments have not \
-                         been made. Name nodes that check it, or draft it anew under that version";
-            return Err(self.to_draft_anew(Error::Unchecked, cause));
-        };
-        let (account, height) = self.proved_sender(&proof.0, trust)?;
-        if account.sent().hash != history.0.hash() {
-            return Err(Error::bad_input("the file was changed: its history is not the sender's"));
-        }
-        if document.last_valid > height + self.genesis.window_blocks {
-            let cause = format!("its history ends at height {height}, which is too early for it");
-            return Err(self.to_draft_anew(Error::Unchecked, cause));
-        }
-        Ok(height)
-    }
-
     /// Returns a proved height at which the draft can take effect.
     async fn require_live(&self, light: &Light) -> Result<Height> {
-        let document @ &Document { after, last_valid, .. } = self.document;
+        let document @ &Document { last_valid, .. } = self.document;
         let (mut account, mut height) = light.account(document.sender).await?;
         if height < document.unpaid_through {
             // The drafter's node may be a moment ahead of these.
             tokio::time::sleep(2 * light.block_time()).await;
             (account, height) = light.account(document.sender).await?;
         }
-        if light.has_log() && after.is_some() {
-            let cause = "it is void or paid, since it is from before protocol version 5";
-            return Err(self.to_draft_anew(Error::Voided, cause));
-        } else if !light.has_log() && document.format != Form::Early {
-            // It would wake with that version, after payments that this check cannot see.
-            let cause = "it needs protocol version 5, which is not in force";
-            return Err(Error::Refused(cause.into()));
-        }
-        // A hash that is still to come could follow another draft of the same payments.
-        if let Some(start) = document.start().filter(|it| it.hash != account.sent().hash) {
-            return Err(if light.has_sent_after(&account, start).await? {
-                let cause = "it is void or paid: the account has sent another order since this \
-                             draft, or this very one";
-                self.to_draft_anew(Error::Voided, cause)
-            } else {
-                let cause = format!(
-                    "it does not follow the account's orders as of height {height}, so it may have \
-                     been paid in a pruned block, or may still take effect. Sign it again later"
-                );
-                self.to_draft_anew(Error::Undecided, cause)
-            });
-        }
+        light.require_live().await?;
+        self.require_todays_form()?;
         if document.claim.is_none() && document.keys != account.keys {
             return Err(Error::bad_input("the account has other keys or holders than it names"));
         }
@@ -216,20 +164,11 @@ impl Check<'_> {
             let cause = format!("it was valid through height {last_valid}, and may have been paid");
             return Err(self.to_draft_anew(Error::Expired, cause));
         }
-        let windows = if document.is_long() { Order::LONG_WINDOWS } else { 1 };
-        if last_valid > height + windows * self.genesis.window_blocks {
+        if last_valid > height + Order::LONG_WINDOWS * self.genesis.window_blocks {
             let cause = "it is dated so far ahead that it would lie dormant, and wake later";
             return Err(Error::bad_input(cause));
         }
         Ok(height)
-    }
-
-    /// The history must be known to be whole. [`Document::read`] sees to that for a long draft.
-    fn search_history(&self) -> Result<()> {
-        let places = self.references();
-        let used = self.document.history.iter().flat_map(|it| History::references(&it.0));
-        self.refuse_used(used.filter_map(|reference| places.get(&reference).copied()).min())?;
-        self.refuse_columns(self.document.history.iter().flat_map(|it| it.0.early_references()))
     }
 
     fn refuse_columns(&self, early: impl Iterator<Item = Reference>) -> Result<()> {
@@ -242,29 +181,10 @@ impl Check<'_> {
     fn refuse_used(&self, place: Option<usize>) -> Result<()> {
         let Some(place) = place else { return Ok(()) };
         let reference = self.payroll.rows[place].reference.as_str();
-        let cause = format!("the account has used the reference {reference:?} already");
-        Err(Error::Conflict(match self.document.format {
-            Form::Early => format!("{cause}, so it would be paid twice"),
-            Form::Version5 | Form::Act | Form::Atomic => {
-                format!("{cause}. Draft the same references anew, which leaves out what is paid")
-            }
-        }))
-    }
-
-    /// Fails if a sole owner has given a signature for one of the references that wakes above `height`.
-    fn refuse_signed_above(&self, height: Height) -> Result<()> {
-        let Some(signed) = self.signed_alone() else { return Ok(()) };
-        let places = self.references();
-        let attempts = signed.attempts(places.keys().copied()).map_err(Error::bad_input)?;
-        let Some(attempt) = attempts.into_iter().find(|it| it.after > height) else {
-            return Ok(());
-        };
-        let reference = self.payroll.rows[places[&attempt.reference]].reference.as_str();
-        let cause = format!(
-            "this wallet has signed the reference {reference:?} in a draft that may still take \
-             effect. Name nodes that check this one, or draft it anew once that one has expired"
-        );
-        Err(self.to_draft_anew(Error::Unchecked, cause))
+        Err(Error::Conflict(format!(
+            "the account has used the reference {reference:?} already. Draft the same references anew, \
+             which leaves out what is paid"
+        )))
     }
 
     /// A refusal that leads to a new draft. The command that made this one may have drawn its
@@ -280,16 +200,18 @@ impl Check<'_> {
         kind(format!("{cause}. A new draft leaves out what is paid only with {same}"))
     }
 
-    /// Holders of a joint account sign only long orders that are checked, and those never lie dormant.
-    fn signed_alone(&self) -> Option<Signed> {
-        let Document { keys, network, sender, .. } = self.document;
-        keys.sole().and(self.wallet).map(|wallet| wallet.signed_for(*network, *sender))
-    }
-
     /// The row of each reference, former spellings included.
     fn references(&self) -> HashMap<Reference, usize> {
         self.payroll.references().collect()
     }
+}
+
+/// `trust` has verified the block at `height`. The block after it may begin a later version.
+fn require_live_at(trust: &Trust, height: Height) -> Result<()> {
+    let committees = trust.schedule().committees().iter();
+    let version = committees.rev().find(|it| it.first_height <= height.next()).map(|it| it.version);
+    let old = version.filter(|it| !it.is_live());
+    old.map_or(Ok(()), |it| Err(keyturn_client::Error::OldVersion(it).into()))
 }
 
 #[cfg(test)]

@@ -24,7 +24,7 @@ use crate::{Error, Expected, Payroll, Result, Row};
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "u16", into = "u16")]
 pub enum Form {
-    /// Its orders are short, or follow its `after`.
+    /// Its orders are short, or follow its `after`. Only earlier releases write or sign it.
     Early = 1,
     /// Its orders are long in the way of protocol version 5, so they count only where the chain
     /// refuses a repeat.
@@ -161,18 +161,18 @@ impl Line {
 }
 
 impl Document {
-    /// One that orders nothing yet, and is short.
+    /// One that orders nothing yet, and lasts for most of a window.
     pub(super) fn empty(light: &Light, sender: AccountId, keys: Owner, height: Height) -> Self {
         Self {
             kind: Kind::Payments,
-            format: Form::Early,
+            format: Form::Version5,
             network: light.network(),
             sender,
             since: Height::GENESIS,
             unpaid_through: height,
             last_valid: light.last_valid(height),
             after: None,
-            bulk_size: light.bulk_size(),
+            bulk_size: Order::MAX_MEMBERS,
             cancel: false,
             payments: Vec::new(),
             rekey: None,
@@ -303,16 +303,10 @@ impl Document {
         self.after.map(|hash| Point { height: self.unpaid_through, hash })
     }
 
-    /// Whether its orders can follow only the history that it carries.
-    pub fn has_own_history(&self) -> bool {
-        self.after.is_some() && self.history.is_some()
-    }
-
-    /// Whether it is one payment, under a reference that the account cannot have used before its
-    /// `after`, or else before version 5 left it the hash `frozen`.
-    pub fn is_fresh(&self, payroll: &Payroll, frozen: Option<Hash>) -> bool {
-        let [only] = &payroll.payments[..] else { return false };
-        self.after.or(frozen).is_some_and(|hash| History::is_fresh(only.reference(), hash))
+    /// Whether it is one payment, under a reference that the account cannot have used before version 5 left
+    /// it the hash `frozen`.
+    pub fn is_fresh(&self, payroll: &Payroll, frozen: Hash) -> bool {
+        matches!(&payroll.payments[..], [only] if History::is_fresh(only.reference(), frozen))
     }
 
     /// A change of keys moves all the money, whatever figures are expected.
@@ -371,21 +365,6 @@ impl Document {
         };
         let signed = orders.into_iter().zip(signatures);
         Ok(signed.map(|(order, signatures)| Transfer { order, signatures }).collect())
-    }
-
-    /// Fails if its orders could outlive the hold on their references, which lasts for `window`.
-    pub(super) fn require_safe_life(&self, window: u64) -> Result<()> {
-        if !self.is_long() && self.keys.sole().is_none() {
-            // Its drafter could date it so that it wakes after the payment was made another way.
-            let cause = "a draft of a joint account must be long, and this one has no `after`";
-            return Err(Error::bad_input(cause));
-        }
-        if !self.is_long() && self.last_valid > self.unpaid_through + window {
-            let cause =
-                "they would be valid for longer than a reference is held, and could be paid twice";
-            return Err(Error::bad_input(cause));
-        }
-        Ok(())
     }
 
     pub fn require_network(&self, network: Hash) -> Result<()> {

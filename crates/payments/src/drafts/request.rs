@@ -4,7 +4,7 @@ use keyturn_api::Encoded;
 use keyturn_chain::control::{GrantPath, Grants, Holder};
 use keyturn_chain::{Account, AccountId, Order, Reference};
 use keyturn_client::{History, Light, Search};
-use keyturn_crypto::{Owner, Rule};
+use keyturn_crypto::Owner;
 
 use super::document::{Claim, Document, Form, Line, Rekey};
 use super::holders::Approvals;
@@ -34,7 +34,7 @@ pub struct Drafted {
     pub document: Document,
     /// How many rows it leaves out, since they have had their outcome.
     pub earlier: usize,
-    /// Whether its signers must ask nodes, as they must before protocol version 5.
+    /// Whether its signers must ask nodes, since the proof of the account is too long for a draft.
     pub needs_nodes: bool,
 }
 
@@ -58,29 +58,25 @@ impl Request<'_> {
                 None => rekey = Some(Rekey { reference, keys: new, proofs: Approvals::default() }),
             }
         }
-        let long_blocks = self.long_blocks(light, &keys)?;
-        let frozen = light.frozen_record(sender).await?;
-        let (sent, is_logged) = (frozen.unwrap_or(account.sent().hash), frozen.is_some());
-        let after = (long_blocks.is_some() && !is_logged).then_some(sent);
+        let (long_blocks, frozen) =
+            (self.long_blocks(light, &keys), light.frozen_record(sender).await?);
         let (unpaid_through, last_valid) = match long_blocks {
             Some(blocks) => (forecast.height, forecast.height + blocks),
             None => (forecast.through, light.last_valid(forecast.through)),
         };
         if let ([only], false, Some(_)) = (&mut payments[..], is_named, long_blocks) {
-            only.reference = History::fresh_reference(sent).to_string();
+            only.reference = History::fresh_reference(frozen).to_string();
         }
-        let needs_check = !payments.is_empty() && (is_named || after.is_none());
-        let proof = if needs_check && is_logged { light.proved_state(sender).await? } else { None };
+        let needs_check = !payments.is_empty();
+        let proof = if needs_check { light.proved_state(sender).await? } else { None };
         let needs_nodes = needs_check && proof.is_none();
         let document = Document {
             format: match &payments[..] {
                 _ if payroll.is_atomic() => Form::Atomic,
                 [Line { act: Some(_), .. }] => Form::Act,
-                _ if is_logged => Form::Version5,
-                _ => Form::Early,
+                _ => Form::Version5,
             },
             last_valid,
-            after,
             payments,
             rekey,
             claim,
@@ -94,9 +90,6 @@ impl Request<'_> {
     async fn new_keys(&self, light: &Light, account: &Account) -> Result<Option<Owner>> {
         let Some(NewKeys { keys, grants }) = &self.new_keys else { return Ok(None) };
         keyturn_client::require_unreplaced(light, keys).await?;
-        if keys.sole().is_none() {
-            require(light, Rule::JointAccounts, "an account of several holders")?;
-        }
         let strength = |owner: &Owner| owner.strength_without(&light.retired());
         if strength(keys) < strength(&account.keys) {
             let cause = "an account is as strong as its weakest holder, and may not get weaker";
@@ -129,25 +122,15 @@ impl Request<'_> {
     }
 
     /// For how many blocks the orders are valid, if they are long.
-    fn long_blocks(&self, light: &Light, owner: &Owner) -> Result<Option<u64>> {
-        let is_unnamed = self.purpose == Purpose::SignNew;
-        let is_long =
-            owner.sole().is_none() || (is_unnamed && light.version().has(Rule::LongOrders));
-        let Some(hours) = self.valid_hours.or(is_long.then_some(JOINT_HOURS)) else {
-            return Ok(None);
-        };
-        require(light, Rule::LongOrders, "--valid-hours")?;
+    fn long_blocks(&self, light: &Light, owner: &Owner) -> Option<u64> {
+        let is_long = owner.sole().is_none() || self.purpose == Purpose::SignNew;
+        let hours = self.valid_hours.or(is_long.then_some(JOINT_HOURS))?;
         let blocks = (f64::from(hours) * 3600.0 / light.block_time().as_secs_f64()) as u64;
-        Ok(Some(blocks.min(longest_life(light))))
+        Some(blocks.min(longest_life(light)))
     }
 }
 
 /// In blocks. One window is left, so that a node that lags a little accepts the orders too.
 pub(super) fn longest_life(light: &Light) -> u64 {
     (Order::LONG_WINDOWS - 1) * light.genesis().window_blocks
-}
-
-pub(super) fn require(light: &Light, rule: Rule, what: &str) -> Result<()> {
-    let cause = format!("{what} needs protocol version {}, which is not in force", rule.since());
-    if light.version().has(rule) { Ok(()) } else { Err(Error::Refused(cause)) }
 }

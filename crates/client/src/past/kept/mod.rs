@@ -1,24 +1,20 @@
-//! What a wallet keeps of its account's orders before protocol version 5, in `sent/orders-NETWORK`.
+//! What releases 0.4.0 and 0.4.1 kept of its account's orders before protocol version 5, in `sent/orders-NETWORK`.
 //! The chain forgets their references and nodes may prune them, so this can be the last copy
 //! (journal/bugs/wallet-stopped-at-pruned-orders.md).
 //!
 //! The file `whole` has all orders up to some block. Each other file has later receipts or an
 //! unanswered order, and is named for the height from which `whole` makes it needless.
 
-mod keeper;
 mod unanswered;
 
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
 use std::{fs, io};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use itertools::Itertools;
-use keyturn_chain::{AccountId, Format, Height, Order, encode};
+use keyturn_chain::{AccountId, Height};
 use keyturn_crypto::Hash;
-use keyturn_files::{DirectoryLock, files};
 
-pub(crate) use self::keeper::Keeper;
 pub(super) use self::unanswered::{Unanswered, guess_path};
 use super::old_record::{self, read_summed};
 use super::{Mark, Sent, Wanted};
@@ -78,52 +74,12 @@ impl Folder {
         };
         entries.filter_map_ok(named).process_results(|files| files.sorted().collect())
     }
-
-    fn add(&self, kind: &str, height: Height, value: &impl BorshSerialize) -> io::Result<PathBuf> {
-        let nanos = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
-        self.write(&format!("{nanos:020}-{:08x}-{height}.{kind}", rand::random::<u32>()), value)
-    }
-
-    fn write(&self, name: &str, value: &impl BorshSerialize) -> io::Result<PathBuf> {
-        files::create_directory(&self.0, 0o700)?;
-        let (path, mut bytes) = (self.0.join(name), encode(&(Format, value)));
-        bytes.extend(Hash::raw(&bytes).0);
-        files::replace(&path, &bytes).map(|()| path)
-    }
-
-    /// Makes `orders` the whole record, unless another process is writing or has got further.
-    fn advance(&self, account: AccountId, mark: Mark, orders: &[Sent]) -> io::Result<()> {
-        files::create_directory(&self.0, 0o700)?;
-        let _lock = match DirectoryLock::try_lock(&self.0) {
-            Err(fs::TryLockError::WouldBlock) => return Ok(()),
-            lock => lock?,
-        };
-        if self.whole(account)?.0.height >= mark.height {
-            return Ok(());
-        }
-        self.write(WHOLE, &(account, (mark, orders)))?;
-        for (path, height) in [self.list(RECEIPTS)?, self.list(UNANSWERED)?].concat() {
-            if height <= mark.height {
-                // Its own run may just have removed it.
-                let _ = fs::remove_file(path);
-            }
-        }
-        Ok(())
-    }
 }
 
 /// The hashes that a long order with `last_valid` may have followed. Its id shows which it was.
 pub(crate) fn afters(top: &Path, last_valid: Height) -> impl Iterator<Item = Hash> + use<> {
     let entries = fs::read_dir(afters_dir(top, last_valid));
     entries.into_iter().flatten().flatten().filter_map(|it| it.file_name().to_str()?.parse().ok())
-}
-
-/// Once its receipt is pruned, only its `after` shows which payment a long order was.
-fn keep_after(top: &Path, order: &Order) -> io::Result<()> {
-    let Some(after) = order.after() else { return Ok(()) };
-    let dir = afters_dir(top, order.last_valid);
-    files::create_directory(&dir, 0o700)?;
-    files::replace(&dir.join(after.to_string()), &[])
 }
 
 fn afters_dir(top: &Path, last_valid: Height) -> PathBuf {
@@ -155,35 +111,5 @@ impl Light {
         let all = |it: Kept| it.receipts.into_iter().map(|(sent, _)| sent).chain(it.orders);
         let orders = self.records(sender, None).into_iter().flat_map(all);
         orders.filter(|sent| wanted.has(sent)).unique_by(|sent| sent.record.id).collect()
-    }
-
-    /// Keeps `orders`, which are all that `sender` has sent up to `mark`.
-    pub(super) fn keep_whole(
-        &self,
-        sender: AccountId,
-        wallet: Option<&Path>,
-        mark: Mark,
-        orders: &[Sent],
-    ) {
-        let advance =
-            |top: &Path| Folder::within(top, self.network()).advance(sender, mark, orders);
-        self.write_record(&self.record_dirs(sender, wallet), advance);
-    }
-
-    /// Writes to the first of `tops` that allows it. No payment's safety rests on that.
-    fn write_record<T>(
-        &self,
-        tops: &[PathBuf],
-        write: impl Fn(&Path) -> io::Result<T>,
-    ) -> Option<T> {
-        let mut failure = None;
-        for top in tops {
-            match write(top) {
-                Ok(written) => return Some(written),
-                Err(error) => _ = failure.get_or_insert((top, error)),
-            }
-        }
-        failure.inspect(|(top, error)| self.warn_of_record(top, error));
-        None
     }
 }

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
-use keyturn_chain::{Height, Order, Outcome, Reference, TransferId};
+use keyturn_chain::{Height, Outcome, Reference, TransferId};
 use keyturn_crypto::Hash;
 
 use crate::Point;
@@ -39,11 +39,6 @@ struct Guessing {
 }
 
 impl Unanswered {
-    pub fn new(order: &Order, after: Height) -> Self {
-        let members = order.members().map(|member| (member.id(), member.reference)).collect();
-        Self { after, members }
-    }
-
     /// Whether all its payments are among the `answered` ones.
     pub fn is_among(&self, answered: &HashSet<TransferId>) -> bool {
         self.members.iter().all(|(id, _)| answered.contains(id))

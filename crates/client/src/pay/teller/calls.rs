@@ -30,21 +30,13 @@ pub(super) struct Job {
     pub payment: Payment,
     /// An order under another spelling of its name is found if it had its outcome by this time.
     pub asked: Instant,
-    pub kind: JobKind,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum JobKind {
-    Plain,
-    /// A transaction follows it.
-    Claim,
-    /// It may share an atomic bulk, which another member can make fail.
-    Joining,
+    /// Whether it may share an atomic bulk, which another member can make fail.
+    pub may_join: bool,
 }
 
 impl Job {
     pub fn new(payment: Payment) -> Self {
-        Self { payment, asked: Instant::now(), kind: JobKind::Plain }
+        Self { payment, asked: Instant::now(), may_join: false }
     }
 }
 

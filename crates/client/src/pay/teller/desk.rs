@@ -5,23 +5,22 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
-use keyturn_api::ErrorCode;
-use keyturn_chain::{AccountId, Action, Height, Order, Reference};
+use keyturn_chain::{AccountId, Action, Height, Order};
+use keyturn_crypto::ProtocolVersion;
 use parking_lot::Mutex;
-use tokio::sync::{Mutex as Turn, Notify, oneshot};
+use tokio::sync::{Notify, OnceCell, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::calls::{Calls, Counts, Job, JobKind};
+use super::calls::{Calls, Counts, Job};
 use super::pace::Pace;
-use crate::fate::Proof;
 use crate::log::Sender;
 use crate::past::{Currency, Sieve};
-use crate::pay::logged::require_fit;
-use crate::pay::spellings::Logged;
-use crate::pay::tally::{Grouping, Tally, Unused};
+use crate::pay::asking::{Asking, Source};
+use crate::pay::run::{Goal, Run};
+use crate::pay::shell::{Keys, Outlet};
 use crate::pay::turn::Slot;
-use crate::{Client, Error, Fate, Light, Paid, Payer, Payment, Result, Search, Wallet};
+use crate::{Client, Error, Light, Paid, Payer, Payment, Result, Search, Wallet};
 
 /// How often a bulk with no answer checks that someone still waits for it.
 const WANTED_PERIOD: Duration = Duration::from_secs(1);
@@ -32,15 +31,12 @@ const MANY_PAYMENTS: usize = 1024;
 pub(super) struct Desk {
     pub account: AccountId,
     pub client: Client,
-    wallet: Option<Wallet>,
     pub search: Search,
     /// That of the bulks that calls share.
     slot: OnceLock<Slot>,
-    /// Held while the keys are read again.
-    payer: Turn<Option<Payer>>,
-    /// The account in some block of protocol version 5. Its kind and its earlier orders never change.
-    sender: OnceLock<Sender>,
-    learning: Turn<()>,
+    keys: Keys,
+    /// The account in some block. Its kind and its earlier orders never change.
+    sender: OnceCell<Sender>,
     sieve: OnceLock<Sieve>,
     calls: Mutex<Calls>,
     /// Signals that the queue has its first payment, or a whole bulk.
@@ -58,7 +54,6 @@ struct Bulk<'a> {
     asked: Instant,
     /// Which of them have had no answer.
     is_open: Mutex<Vec<bool>>,
-    grouping: Grouping,
     left: Duration,
 }
 
@@ -73,9 +68,8 @@ impl Desk {
             account,
             search: wallet.as_ref().map(|it| it.search(Height::GENESIS)).unwrap_or_default(),
             slot: OnceLock::new(),
-            payer: Turn::new(payer),
-            sender: OnceLock::new(),
-            learning: Turn::default(),
+            keys: Keys::new(payer, wallet),
+            sender: OnceCell::new(),
             sieve: OnceLock::new(),
             calls: Mutex::default(),
             has_work: Notify::new(),
@@ -83,7 +77,6 @@ impl Desk {
             pace: Mutex::default(),
             start: Instant::now(),
             client,
-            wallet,
         }
     }
 
@@ -95,46 +88,18 @@ impl Desk {
         self.calls.lock().counts
     }
 
-    /// `None` before protocol version 5. The first call after that lists the account's earlier orders.
-    pub async fn sender(&self) -> Result<Option<Sender>> {
-        let (light, _turn) = (self.light(), self.learning.lock().await);
-        if self.sender.get().is_none()
-            && let Some(sender) = light.sender(self.account).await?
-        {
-            light.list_earlier_orders(&sender, self.search.wallet.as_deref()).await?;
-            self.sender.get_or_init(|| sender);
-        }
-        Ok(self.sender.get().cloned())
+    /// The first call that succeeds lists the account's earlier orders.
+    pub async fn sender(&self) -> Result<&Sender> {
+        let learn = async {
+            let sender = self.light().live_sender(self.account).await?;
+            self.light().list_earlier_orders(&sender, self.search.wallet.as_deref()).await?;
+            Ok(sender)
+        };
+        self.sender.get_or_try_init(|| Box::pin(learn)).await
     }
 
-    /// As [`Self::sender`]. If one of `payments` needs version 5, an old view does not make it `None`.
-    async fn sender_for(
-        &self,
-        payments: impl IntoIterator<Item = &Payment>,
-    ) -> Result<Option<Sender>> {
-        if payments.into_iter().any(|it| require_fit(None, std::slice::from_ref(it)).is_err())
-            && !self.light().has_log_now().await?
-        {
-            return Ok(None);
-        }
-        self.sender().await
-    }
-
-    /// The other references under which `payment` can have been made from this account.
-    fn former(&self, Payment { name, .. }: &Payment) -> Vec<Reference> {
-        let (light, mut former) = (self.light(), name.live_spellings());
-        let Some(text) = name.any_text() else { return former };
-        former.extend(light.quoted(text));
-        if self.sender.get().is_none_or(|sender| sender.account.sent().count > 0) {
-            former.extend(light.former(text).into_iter().chain(name.former()));
-        }
-        former
-    }
-
-    fn tally<'a>(&'a self, payments: &'a [Payment]) -> Tally<'a> {
-        let each = payments.iter().zip(0..);
-        let former = each.flat_map(|(it, at)| self.former(it).into_iter().map(move |it| (it, at)));
-        Tally::new(self.light(), self.account, (payments, former.collect()), &self.search)
+    fn outlet(&self) -> Outlet<'_> {
+        Outlet { client: &self.client, keys: &self.keys, given: Mutex::default() }
     }
 
     fn slot(&self) -> &Slot {
@@ -179,15 +144,8 @@ impl Desk {
         loop {
             let queued = self.calls.lock().queued();
             let due = self.start + self.pace.lock().next(light.block_time());
-            // Before version 5, each list takes a search of all the account's orders.
-            let (most, has_room) = if light.has_log() {
-                (Order::MAX_MEMBERS, true)
-            } else {
-                (queued, bulks.is_empty())
-            };
-            let may_send = has_room && queued > 0;
-            if may_send && (queued >= most || due <= Instant::now()) {
-                let jobs = self.calls.lock().take(most);
+            if queued >= Order::MAX_MEMBERS || (queued > 0 && due <= Instant::now()) {
+                let jobs = self.calls.lock().take(Order::MAX_MEMBERS);
                 self.pace.lock().note_leaving(self.start.elapsed());
                 payments += jobs.len();
                 if payments >= MANY_PAYMENTS
@@ -201,7 +159,7 @@ impl Desk {
             }
             tokio::select! {
                 () = self.has_work.notified() => {}
-                () = sleep_until(due), if may_send => {}
+                () = sleep_until(due), if queued > 0 => {}
                 Some(ended) = bulks.join_next() => {
                     if let Some(panic) = ended.err().and_then(|it| it.try_into_panic().ok()) {
                         std::panic::resume_unwind(panic);
@@ -217,88 +175,87 @@ impl Desk {
         }
     }
 
-    /// Whether `job` may take a search, or be refused: it may repeat an order from before version 5, lie
-    /// below the floor, be dated too far ahead, or be misspelt.
-    fn is_unusual(&self, Job { payment, .. }: &Job, usual: &RangeInclusive<Duration>) -> bool {
-        let references = || self.former(payment).into_iter().chain([payment.reference()]);
+    /// Whether `payment` may take a search or wait at a node: it may repeat an order from before version 5, lie
+    /// below the floor, or be dated too far ahead.
+    fn is_unusual(&self, payment: &Payment, usual: &RangeInclusive<Duration>) -> bool {
+        let references = || self.light().earlier_references(&payment.name);
         payment.details.created.is_some_and(|it| !usual.contains(&Duration::from_millis(it)))
-            || payment.name.text().is_some_and(|text| text.right_spelling().is_some())
             || self.sieve.get().is_some_and(|sieve| references().any(|it| sieve.may_have(it)))
     }
 
     /// Answers all of `jobs`, so that none fails or holds up the others.
     async fn send(self: Arc<Self>, mut jobs: Vec<Job>) {
         let fail = |job: &Job, error| self.change_calls(|it| it.answer(&job.payment, Err(error)));
-        let sender = match self.sender_for(jobs.iter().map(|job| &job.payment)).await {
-            Ok(sender) => sender,
+        let (light, sender) = match self.sender().await {
+            Ok(sender) => (self.light(), sender),
             Err(error) => return jobs.iter().for_each(|job| fail(job, error.clone())),
         };
-        let kind = sender.as_ref().map(|it| it.account.standing.kind());
-        let fit = |job: &Job| require_fit(kind, std::slice::from_ref(&job.payment));
+        let fit =
+            |job: &Job| light.require_fit(&sender.account, std::slice::from_ref(&job.payment));
         // The account's present state decides on these.
-        let (undated, unfit): (Vec<_>, Vec<_>) =
-            jobs.extract_if(.., |job| fit(job).is_err()).partition(|job| {
-                kind.is_some() && self.light().may_go_undated(std::slice::from_ref(&job.payment))
-            });
+        let (undated, unfit): (Vec<_>, Vec<_>) = jobs
+            .extract_if(.., |job| fit(job).is_err())
+            .partition(|job| light.may_go_undated(std::slice::from_ref(&job.payment)));
         unfit.iter().for_each(|job| fail(job, fit(job).expect_err("it is unfit")));
-        let is_fit = kind.is_some();
-        let (light, now) = (self.light(), UNIX_EPOCH.elapsed().unwrap_or_default());
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default();
         let span = light.block_time().mul_f64(light.genesis().window_blocks as f64 / 8.0);
         let usual = now.saturating_sub(span)..=now + span;
-        let unusual = Vec::from_iter(jobs.extract_if(.., |job| self.is_unusual(job, &usual)));
+        let unusual =
+            Vec::from_iter(jobs.extract_if(.., |job| self.is_unusual(&job.payment, &usual)));
         // The chain drops an atomic bulk that accepts one hold twice.
         let mut holds = HashSet::new();
         let joined = Vec::from_iter(jobs.extract_if(.., |job| match &job.payment.action {
-            Action::Accept(pledge) => job.kind == JobKind::Joining && holds.insert(pledge.name()),
+            Action::Accept(pledge) => job.may_join && holds.insert(pledge.name()),
             _ => false,
         }));
-        // The transactions then find the index new enough, and make the block after their claims.
-        let index = sender.as_ref().filter(|_| jobs.iter().any(|job| job.kind == JobKind::Claim));
-        let index = index.map(|sender| light.index_of(sender));
+        // Transactions then find the index new enough, and make the block after their claims.
+        let claims =
+            |job: &Job| job.payment.name.as_transaction().is_some_and(|it| it.claim.is_some());
+        let has_claims =
+            light.end_of_orders_before(ProtocolVersion::V7).is_none() && jobs.iter().any(claims);
         let renew = async {
-            if let Some(index) = index {
-                drop(Box::pin(index.lasting_among(&[], Currency::present())).await);
+            if has_claims {
+                drop(
+                    Box::pin(light.index_of(sender).lasting_among(&[], Currency::present())).await,
+                );
             }
         };
         tokio::join!(
             renew,
-            self.see_through(joined, sender.clone(), Grouping::Joined, is_fit),
-            self.see_through(jobs, sender, Grouping::Bulks, is_fit),
-            self.see_through(unusual, None, Grouping::Bulks, is_fit),
-            self.see_through(undated, None, Grouping::Bulks, false),
+            self.see_through(joined, Some(sender), true),
+            self.see_through(jobs, Some(sender), false),
+            self.see_through(unusual, None, false),
+            self.see_through(undated, None, false),
         );
     }
 
-    async fn see_through(
-        &self,
-        jobs: Vec<Job>,
-        sender: Option<Sender>,
-        grouping: Grouping,
-        is_fit: bool,
-    ) {
-        let is_spelt = |it: &&Job| {
-            it.payment
-                .name
-                .any_text()
-                .is_some_and(|it| it.is_special() || it.transaction().is_some())
-        };
+    /// With no `sender`, it reads the account's present state.
+    async fn see_through(&self, jobs: Vec<Job>, sender: Option<&Sender>, joins: bool) {
+        let has_slash =
+            |it: &&Job| it.payment.name.any_text().is_some_and(|it| it.transaction().is_some());
         let Some(first) = jobs.first() else { return };
-        let asked = jobs.iter().filter(is_spelt).map(|it| it.asked).fold(first.asked, Instant::max);
+        let asked =
+            jobs.iter().filter(has_slash).map(|it| it.asked).fold(first.asked, Instant::max);
         let list = Vec::from_iter(jobs.into_iter().map(|it| it.payment));
         let bulk = Bulk {
             desk: self,
             payments: &list,
             asked,
             is_open: Mutex::new(vec![true; list.len()]),
-            grouping,
             left: self.start.elapsed(),
         };
         tokio::select! {
             () = bulk.is_abandoned() => {}
-            paid = bulk.pay(sender, is_fit) => if let Err(error) = paid {
+            paid = Box::pin(bulk.pay(sender, joins)) => if let Err(error) = paid {
                 (0..list.len()).for_each(|place| bulk.answer(place, Err(error.clone())));
             },
         }
+    }
+
+    /// The account's present state, if it takes `payments`.
+    async fn sender_of(&self, payments: &[Payment]) -> Result<Sender> {
+        let sender = self.light().live_sender(self.account).await?;
+        self.light().require_fit_for(&sender, payments).await.map(|()| sender)
     }
 
     pub async fn pay_alone(
@@ -306,147 +263,76 @@ impl Desk {
         payments: &[Payment],
         search: &Search,
         known: Option<Vec<Option<Paid>>>,
-        on_result: &mut impl FnMut(usize, &Paid),
+        on_result: impl FnMut(usize, &Paid),
     ) -> Result<Vec<Paid>> {
-        // The run that had this slot before may have paid these very orders, so the search must
-        // reach its receipts.
+        // The run that had this slot before may have paid these very orders, so this one must begin after
+        // its receipts.
         let (light, slot) = (self.light(), Slot::take(self.light()));
         light.recall_acknowledged();
-        let mut tally = Tally::of_list(light, self.account, payments, search);
-        if let Some(known) = known {
-            assert_eq!(known.len(), payments.len(), "each payment has a place for its result");
-            (tally.results, tally.is_looked_up) = (known, true);
-        }
-        let unused = match light.newest().filter(|_| payments.iter().all(|it| it.name.is_drawn())) {
-            Some(newest) => tally.skip_search(newest.height).await?,
-            None => tally.search_all(None, on_result).await?,
-        };
-        if !tally.is_looked_up {
-            tally.look_up_former(on_result).await?;
-        }
-        self.sign_and_send(&mut tally, unused, &slot, on_result).await?;
-        tally.keep_names().await;
-        Ok(tally.finish())
+        let recent = light.end_of_search(search.since).await?;
+        let sender = &self.sender_of(payments).await?;
+        let setup = light.setup(Goal::List, slot.number, recent.max(sender.height));
+        let mut run = Run::new(setup, sender.clone(), payments, known);
+        let asking = Asking { light, sender, payments, search, source: Source::Nodes };
+        self.outlet().drive((&mut run, &asking), on_result, drop).await?;
+        let results = run.into_results();
+        light.keep_results(sender, &results).await;
+        Ok(results)
     }
 
-    pub async fn pay_atomically(&self, list: &[Payment]) -> Result<Vec<Paid>> {
-        let spellings = Logged::of(self.light(), list, Instant::now());
-        if !self.light().has_log_now().await? {
-            return Err(Error::Unfit(
-                "an atomic bulk needs protocol version 5, which is not in force",
-            ));
-        }
-        let is_leg = |it: &Payment| matches!(it.action, Action::Pay { .. } | Action::Accept(_));
-        if list.len() > Order::MAX_MEMBERS || !list.iter().all(is_leg) {
-            return Err(Error::Unfit("only up to 256 payments can settle as one"));
-        }
-        let mut tally = self.tally(list);
-        tally.grouping = Grouping::Whole;
-        let unused = tally.search_all(None, &mut |_, _| ()).await?;
-        Box::pin(tally.look_up_spellings(&spellings, &mut |_, _| ())).await?;
-        let searched = tally.results.clone();
-        tally.look_up_logged(Proof::Unneeded, &mut |_, _| ()).await?;
-        if tally.results.contains(&None) {
-            // That node may have left some out. The chain drops a bulk with a logged member.
-            tally.results = searched;
-            self.sign_and_send(&mut tally, unused, self.slot(), &mut |_, _| ()).await?;
-        }
-        // The floor can part a dated list, and the members above it may have had an outcome too.
-        if tally.results.iter().flatten().any(|it| *it == Paid::Refused(Error::TooOld)) {
-            tally.reopen(|paid| matches!(paid, Paid::Refused(error) if !error.is_proved_end()));
-        }
-        if list.iter().any(|it| it.details.created.is_some()) && tally.results.contains(&None) {
-            // The state at hand may be from before another gateway paid one of them.
-            self.light().account(self.account).await?;
-            tally.learn_state().await?;
-            tally.look_up_logged(Proof::AtAnyCost, &mut |_, _| ()).await?;
-            let is_unproved = |fate: &Fate| match fate {
-                Fate::Hidden(Error::Redated { .. }) => false,
-                fate => matches!(fate, Fate::Unshown | Fate::Hidden(_)),
-            };
-            if tally.fates().iter().any(is_unproved) {
-                return Err(Error::NoStatement);
-            }
-        }
-        for paid in &mut tally.results {
-            paid.get_or_insert(Paid::Refused(Error::Repeats));
-        }
-        Ok(tally.finish())
-    }
-
-    /// As [`Client::sign_and_send`], with other keys once the present ones fail.
-    async fn sign_and_send(
+    pub async fn pay_atomically(
         &self,
-        tally: &mut Tally<'_>,
-        unused: Unused,
-        slot: &Slot,
-        on_result: &mut impl FnMut(usize, &Paid),
-    ) -> Result<()> {
-        loop {
-            let payer = self.payer.lock().await.clone();
-            let payer = payer.ok_or_else(|| Error::MissingKey("this teller has no keys".into()))?;
-            let mut unless_forged = |place, paid: &Paid| {
-                if !is_forged(paid) {
-                    on_result(place, paid);
-                }
-            };
-            let sent =
-                self.client.sign_and_send(&payer, tally, unused, slot, &mut unless_forged).await;
-            let doubts_keys = matches!(sent, Err(Error::Unsigned(_)))
-                || tally.results.iter().flatten().any(is_forged);
-            if !doubts_keys || !self.renew_keys(&payer).await? {
-                let results = tally.results.iter().enumerate();
-                let forged = results
-                    .filter_map(|(at, it)| Some((at, it.as_ref().filter(|it| is_forged(it))?)));
-                forged.for_each(|(place, paid)| on_result(place, paid));
-                return sent;
-            }
-            tally.reopen(is_forged);
+        payments: &[Payment],
+        search: &Search,
+        on_result: impl FnMut(usize, &Paid),
+    ) -> Result<Vec<Paid>> {
+        let is_leg = |it: &Payment| {
+            matches!(it.action, Action::Pay { .. } | Action::Accept(_)) && it.deadline.is_none()
+        };
+        if payments.len() > Order::MAX_MEMBERS || !payments.iter().all(is_leg) {
+            return Err(Error::Unfit("only up to 256 payments with no deadline can settle as one"));
         }
+        let (light, asked, slot) = (self.light(), Instant::now(), self.slot().number);
+        light.recall_acknowledged();
+        let recent = light.end_of_search(Height::GENESIS).await?;
+        let sender = &self.sender_of(payments).await?;
+        let setup = light.setup(Goal::Whole, slot, recent.max(sender.height));
+        let mut run = Run::new(setup, sender.clone(), payments, None);
+        let source = Source::Index { asked, sieve: self.sieve.get() };
+        let asking = Asking { light, sender, payments, search, source };
+        self.outlet().drive((&mut run, &asking), on_result, drop).await?;
+        let results = run.into_results();
+        light.keep_results(sender, &results).await;
+        Ok(results)
     }
-
-    /// Reads the keys again, unless that has just been done, and says whether they differ from `used`.
-    async fn renew_keys(&self, used: &Payer) -> Result<bool> {
-        let (mut payer, used) = (self.payer.lock().await, used.signatories());
-        let payer = payer.as_mut().expect("it has signed");
-        if let Some(wallet) = self.wallet.as_ref().filter(|_| payer.signatories() == used) {
-            *payer = wallet.payer(self.light()).await?;
-        }
-        Ok(payer.signatories() != used)
-    }
-}
-
-fn is_forged(paid: &Paid) -> bool {
-    matches!(paid, Paid::Refused(error) if error.api_code() == Some(ErrorCode::Forged))
 }
 
 impl Bulk<'_> {
-    async fn pay(&self, sender: Option<Sender>, is_fit: bool) -> Result<()> {
-        let client = &self.desk.client;
-        let mut on_result = |place, paid: &Paid| self.answer(place, Ok(paid.clone()));
-        let mut tally = self.desk.tally(self.payments);
-        let height = sender.is_some().then(|| client.light().height());
-        (tally.state, tally.is_fit) = (sender, is_fit);
-        (tally.grouping, tally.is_shared) = (self.grouping, true);
-        let unused = match self.desk.sieve.get().and_then(|sieve| tally.sift(sieve)) {
-            Some(unused) => unused,
-            None => tally.search_all(height, &mut on_result).await?,
+    async fn pay(&self, sender: Option<&Sender>, joins: bool) -> Result<()> {
+        let (&Self { desk, payments, asked, .. }, light) = (self, self.desk.light());
+        let sender = match sender {
+            Some(sender) => sender,
+            None => &desk.sender_of(payments).await?,
         };
-        let spellings = Logged::of(client.light(), self.payments, self.asked);
-        Box::pin(tally.look_up_spellings(&spellings, &mut on_result)).await?;
-        self.desk.sign_and_send(&mut tally, unused, self.desk.slot(), &mut on_result).await?;
-        let results = tally.results.into_iter().flatten().enumerate();
-        results.for_each(|(place, paid)| self.answer(place, Ok(paid)));
-        Ok(())
+        let began = light.height().max(sender.height);
+        let setup = light.setup(Goal::Share { joins }, desk.slot().number, began);
+        let mut run = Run::new(setup, sender.clone(), payments, None);
+        let source = Source::Index { asked, sieve: desk.sieve.get() };
+        let asking = Asking { light, sender, payments, search: &desk.search, source };
+        let mut left = Some(self.left);
+        let on_block = |height| {
+            if let Some(left) = left.take_if(|_| height > began) {
+                desk.pace.lock().note_block(left, height);
+            }
+        };
+        let on_result = |place, paid: &Paid| self.answer(place, Ok(paid.clone()));
+        desk.outlet().drive((&mut run, &asking), on_result, on_block).await
     }
 
     /// Does nothing if the payment at `place` has had its answer.
     fn answer(&self, place: usize, result: Result<Paid>) {
         if !std::mem::take(&mut self.is_open.lock()[place]) {
             return;
-        }
-        if let Ok(Paid::Now(record)) = &result {
-            self.desk.pace.lock().note_block(self.left, record.height);
         }
         self.desk.change_calls(|calls| calls.answer(&self.payments[place], result));
     }

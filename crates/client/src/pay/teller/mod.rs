@@ -9,15 +9,13 @@ use std::sync::Arc;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use keyturn_api::ErrorCode;
-use keyturn_chain::{AccountId, AccountKind, Action, Hold, LogProof, Outcome, Reason, Reference};
+use keyturn_chain::{AccountId, AccountKind, Action, Hold, Outcome, Reason};
 use keyturn_crypto::Rule;
 use tokio::task::JoinSet;
 
 pub use self::calls::Counts;
-use self::calls::{Job, JobKind};
+use self::calls::Job;
 use self::desk::Desk;
-use super::tally::Tally;
-use crate::record::Sent;
 use crate::{
     Client, Error, Light, Name, Paid, PayOptions, Payer, Payment, Result, Together, Wallet,
 };
@@ -36,11 +34,14 @@ struct Running {
 
 impl Teller {
     /// It fails unless the wallet can pay. After a change of the account's keys, it reads the
-    /// wallet's keys again.
+    /// wallet's keys again. On a network before protocol version 6, it pays once that is raised.
     pub async fn open(client: &Client, wallet: Wallet) -> Result<Self> {
         let payer = wallet.payer(client.light()).await?;
         let teller = Self::start(client, payer.account, Some(payer), Some(wallet));
-        teller.0.desk.sender().await.map(|_| teller)
+        match teller.0.desk.sender().await {
+            Ok(_) | Err(Error::OldVersion(_)) => Ok(teller),
+            Err(error) => Err(error),
+        }
     }
 
     /// For keys that are at hand. It asks nothing before its first payment.
@@ -78,7 +79,7 @@ impl Teller {
     /// same call finishes it.
     pub async fn pay(&self, payments: &[Payment], options: PayOptions<'_>) -> Result<Vec<Paid>> {
         let (PayOptions { together, mut on_result, search, known }, desk) = (options, &self.0.desk);
-        let mut on_result =
+        let on_result =
             |place, paid: &Paid| on_result.iter_mut().for_each(|on_result| on_result(place, paid));
         let needs_7 = |it: &Payment| matches!(it.action, Action::Message(_) | Action::End(_));
         if payments.iter().any(needs_7) && !self.light().version().has(Rule::CreditTransfers) {
@@ -91,13 +92,12 @@ impl Teller {
                 Err(Error::Unfit("a transaction shares its bulk with other calls"))
             }
             Together::Alone => {
-                let search = search.unwrap_or(&desk.search);
-                Box::pin(desk.pay_alone(payments, search, known, &mut on_result)).await
+                Box::pin(desk.pay_alone(payments, search.unwrap_or(&desk.search), known, on_result))
+                    .await
             }
             Together::Whole => {
-                let paid = Box::pin(desk.pay_atomically(payments)).await?;
-                paid.iter().enumerate().for_each(|(place, paid)| on_result(place, paid));
-                Ok(paid)
+                Box::pin(desk.pay_atomically(payments, search.unwrap_or(&desk.search), on_result))
+                    .await
             }
             Together::Signed(transfers) => {
                 Box::pin(desk.client.pay_signed(transfers, payments, search, on_result)).await
@@ -108,10 +108,8 @@ impl Teller {
     /// Fails if the network's version or the account's kind does not take one of `payments`. Paying checks
     /// that too.
     pub async fn require_fit(&self, payments: &[Payment]) -> Result<()> {
-        let (desk, unspelt) = (&self.0.desk, (payments, Vec::new()));
-        let mut tally = Tally::new(desk.light(), desk.account, unspelt, &desk.search);
-        tally.learn_state().await?;
-        tally.require_fit().await
+        let sender = self.light().live_sender(self.account()).await?;
+        self.light().require_fit_for(&sender, payments).await
     }
 
     /// The call fails only if each of its payments does.
@@ -122,7 +120,7 @@ impl Teller {
     ) -> Result<Vec<Paid>> {
         let mut calls = FuturesUnordered::new();
         for (place, payment) in payments.iter().enumerate() {
-            calls.push(async move { (place, self.claim_and_pay(payment).await) });
+            calls.push(async move { (place, self.call(Job::new(payment.clone())).await) });
         }
         let (mut results, mut failures) = (vec![None; payments.len()], 0);
         while let Some((place, paid)) = calls.next().await {
@@ -132,40 +130,6 @@ impl Teller {
             on_result(place, results[place].insert(paid));
         }
         Ok(results.into_iter().flatten().collect())
-    }
-
-    async fn claim_and_pay(&self, payment: &Payment) -> Result<Paid> {
-        let job = Job::new(payment.clone());
-        // Protocol version 7 shuts out the clients that pay under any spelling of a BIC.
-        let is_needed = |it: &&super::name::Transaction| {
-            !self.light().version().has(Rule::CreditTransfers)
-                || !it.text.transaction().is_some_and(|it| it.has_bic())
-        };
-        if let Some(reference) =
-            payment.name.as_transaction().filter(is_needed).and_then(|it| it.claim)
-        {
-            let claim = Job::new(Payment::claim(self.account(), reference));
-            match self.call(Job { kind: JobKind::Claim, ..claim }).await? {
-                Paid::Now(_) | Paid::Before(_) => {}
-                Paid::Conflict(first) => {
-                    let respelt = Paid::Refused(Error::Respelt { reference, first });
-                    return Ok(Box::pin(self.logged(payment)).await?.unwrap_or(respelt));
-                }
-                refused => return Ok(refused),
-            }
-        }
-        self.call(job).await
-    }
-
-    /// A payment under the spelling that a transaction was to claim must not hide its own outcome.
-    async fn logged(&self, payment: &Payment) -> Result<Option<Paid>> {
-        let (desk, mut first) = (&self.0.desk, None);
-        let own: [Reference; 1] = [payment.reference()];
-        let keep = |it: LogProof| first = Some(Sent::logged(&it.entry));
-        self.light().log_entries(desk.account, &own, keep).await?;
-        let unspelt = (std::slice::from_ref(payment), Vec::new());
-        let tally = Tally::new(desk.light(), desk.account, unspelt, &desk.search);
-        Ok(first.map(|sent| tally.judge(0, &sent, None)))
     }
 
     /// Tries to accept `hold`, which is for this account. Acceptances that come at about the same time
@@ -199,11 +163,10 @@ impl Teller {
     /// A hold ends only once, so each attempt may have a name of its own.
     async fn end(&self, action: Action, may_join: bool) -> Result<Paid> {
         let mut payment = Payment::new(Name::drawn(), action);
-        if Box::pin(self.kind()).await? == Some(AccountKind::Dated) {
+        if Box::pin(self.kind()).await? == AccountKind::Dated {
             payment.details.created = self.light().newest().map(|it| it.time_ms);
         }
-        let kind = if may_join { JobKind::Joining } else { JobKind::Plain };
-        self.call(Job { kind, ..Job::new(payment) }).await
+        self.call(Job { may_join, ..Job::new(payment) }).await
     }
 
     async fn call(&self, job: Job) -> Result<Paid> {
@@ -214,9 +177,8 @@ impl Teller {
         self.0.desk.account
     }
 
-    /// `None` before protocol version 5.
-    pub async fn kind(&self) -> Result<Option<AccountKind>> {
-        Ok(self.0.desk.sender().await?.map(|it| it.account.standing.kind()))
+    pub async fn kind(&self) -> Result<AccountKind> {
+        Ok(self.0.desk.sender().await?.account.standing.kind())
     }
 
     pub fn light(&self) -> &Light {

@@ -112,6 +112,7 @@ impl Rekey {
         let prepared = keys.map(|keys| grants::signer_of(&keyring, keys)).transpose()?;
         self.source.run("a receipt", async |light| {
             let old = present_signer(&light, account, &keyring).await?;
+            light.require_live().await?;
             if keys == Some(old.keys().fingerprint()) {
                 return Ok(unchanged(account));
             }
@@ -202,6 +203,7 @@ impl Claim {
             if light.account(wallet.id).await?.0.keys == signer.keys() {
                 return Ok(unchanged(wallet.id));
             }
+            light.require_live().await?;
             send(&light, &wallet, &signer, claim).await
         })
     }

@@ -17,7 +17,6 @@ use serde_json::json;
 
 use self::act::Single;
 pub use self::act::{Acting, write_draft};
-use self::summary::VOIDING;
 use super::rekeyed::report_change_of_keys;
 use super::sending::report_paid;
 use crate::destination::Destination;
@@ -151,7 +150,7 @@ impl Draft {
         };
         let Drafted { document, earlier, needs_nodes } =
             request.draft(light, &notices(&self.source)).await?;
-        let Document { payments, last_valid, after, .. } = &document;
+        let Document { payments, last_valid, .. } = &document;
         if needs_nodes {
             progress(
                 "warning: its signers must name nodes, since the draft cannot show them which \
@@ -178,7 +177,6 @@ impl Draft {
         } else {
             let span = summary::span(seconds);
             write!(text, "sign and submit them by height {last_valid}, in about {span}")?;
-            text.extend(after.map(|_| VOIDING));
         }
         Ok(verified_report(light.checkpoint_status(), fields, text))
     }

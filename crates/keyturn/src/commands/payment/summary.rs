@@ -16,7 +16,7 @@ use crate::failure::Result;
 use crate::output::Report;
 use crate::source::Roots;
 
-pub const VOIDING: &str = "\nany other order of this account that comes first voids this file";
+const VOIDING: &str = "\nany other order of this account that comes first voids this file";
 
 #[derive(Debug, clap::Args)]
 pub struct Show {

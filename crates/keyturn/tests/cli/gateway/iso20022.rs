@@ -15,7 +15,7 @@ use super::{Gateway, ok, orders, refused, send, with};
 use crate::operators::{activation, api, pass};
 use crate::paying::short_window;
 use crate::relay::{Fault, LOG, Relay};
-use crate::support::{Sandbox, ask, at_version, quick, until, version_4, wait_blocks};
+use crate::support::{Sandbox, ask, quick, until, version_4, wait_blocks};
 use crate::wallets::pay_one;
 use crate::wallets::sent_record::prune;
 use crate::wallets::{balance, with_bank};
@@ -507,11 +507,12 @@ fn a_transaction_meets_a_dated_payment_under_its_short_bic_at_once() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_transaction_meets_a_payment_under_its_short_bic_from_before_version_5() {
-    let (sandbox, net) = with_bank(&version_4(quick(1)));
+    let (sandbox, net) = crate::wallets::with_old_bank(&version_4(quick(1)));
+    sandbox.ok("transfer --from bank --to test:1 --amount 100 --reference AAAADEFF/TX-1");
+    sandbox.upgrade(&net);
     let gateway = start(&sandbox, "BBBBFRPP", "test:1");
-    ok(gateway.pay(&orders(&sandbox)(&hashed("AAAADEFF/TX-1"), 100)));
-    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 5"));
     assert_eq!((met(&gateway, &by_txid()), balance(&sandbox)), ("settled".into(), 900));
 }
 
@@ -561,35 +562,36 @@ fn a_transaction_is_not_paid_after_a_rejection_under_its_short_bic() {
 }
 
 fn with_bank_on_version_5() -> (Sandbox, Localnet) {
-    with_bank(&Init { protocol_version: Some(keyturn_crypto::ProtocolVersion::V5), ..quick(1) })
+    crate::wallets::with_old_bank(&Init {
+        protocol_version: Some(keyturn_crypto::ProtocolVersion::V5),
+        ..quick(1)
+    })
 }
 
 #[test]
 fn of_two_transactions_that_race_under_one_txid_only_the_paid_one_is_settled() {
-    for init in [at_version(5, quick(1)), quick(1)] {
-        let (sandbox, _net) = with_bank(&init);
-        let copies = [(); 2].map(|()| start(&sandbox, "BBBBFRPP", "test:1"));
-        let race = |number: u32, ids: [&str; 2]| {
-            let text = by_txid().replace("TX-1", &format!("TX-{number}"));
-            let texts = ids.map(|id| text.replace("INV-1", id));
-            std::thread::scope(|scope| {
-                let (copies, texts) = (&copies, &texts);
-                let callers = [0, 1].map(|it| scope.spawn(move || post(&copies[it], &texts[it])));
-                callers.map(|it| it.join().unwrap())
-            })
-        };
-        let status = |answer: (u16, Value)| match answer.0 {
-            409 => "none".to_owned(),
-            _ => texts(&ok(answer), &["TxSts", "Cd"]),
-        };
-        for number in 0..8 {
-            let mut both = race(number, ["INV-1", "INV-2"]).map(status);
-            both.sort();
-            assert_eq!(both, ["ACSC", "none"]);
-        }
-        assert_eq!(race(8, ["INV-1"; 2]).map(status), ["ACSC"; 2]);
-        assert_eq!(balance(&sandbox), 100);
+    let (sandbox, _net) = with_bank(&quick(1));
+    let copies = [(); 2].map(|()| start(&sandbox, "BBBBFRPP", "test:1"));
+    let race = |number: u32, ids: [&str; 2]| {
+        let text = by_txid().replace("TX-1", &format!("TX-{number}"));
+        let texts = ids.map(|id| text.replace("INV-1", id));
+        std::thread::scope(|scope| {
+            let (copies, texts) = (&copies, &texts);
+            let callers = [0, 1].map(|it| scope.spawn(move || post(&copies[it], &texts[it])));
+            callers.map(|it| it.join().unwrap())
+        })
+    };
+    let status = |answer: (u16, Value)| match answer.0 {
+        409 => "none".to_owned(),
+        _ => texts(&ok(answer), &["TxSts", "Cd"]),
+    };
+    for number in 0..8 {
+        let mut both = race(number, ["INV-1", "INV-2"]).map(status);
+        both.sort();
+        assert_eq!(both, ["ACSC", "none"]);
     }
+    assert_eq!(race(8, ["INV-1"; 2]).map(status), ["ACSC"; 2]);
+    assert_eq!(balance(&sandbox), 100);
 }
 
 #[test]
@@ -609,8 +611,10 @@ fn a_transaction_in_an_unlisted_currency_is_found_under_another_spelling() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_gateway_meets_what_is_paid_in_quotes_while_it_runs() {
-    let (sandbox, _net) = with_bank_on_version_5();
+    let (sandbox, net) = with_bank_on_version_5();
+    sandbox.upgrade(&net);
     let (gateway, order) = (Gateway::start(&sandbox, "--from bank"), orders(&sandbox));
     gateway.read("/v1/account");
     // Release 0.4.0 paid the text in quotes under this reference.
@@ -621,14 +625,16 @@ fn a_gateway_meets_what_is_paid_in_quotes_while_it_runs() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_transaction_meets_what_release_0_4_paid_under_its_name_in_quotes() {
     let (sandbox, net) = with_bank_on_version_5();
-    let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
     let uetr = "3f2b8c1e-7a45-4d09-9b6e-000000000001";
     for name in [uetr, "AAAADEFFXXX/TX-1"] {
-        ok(gateway.pay(&order(&hashed(&format!("\"{name}\"")), 100)));
+        let quoted = hashed(&format!("\"{name}\""));
+        sandbox.ok(&format!("transfer --from bank --to test:1 --amount 100 --reference {quoted}"));
     }
-    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 6"));
+    sandbox.upgrade(&net);
+    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
     assert_eq!([message(&[(1, "1")]), by_txid()].map(|it| met(&gateway, &it)), ["settled"; 2]);
     assert_eq!(balance(&sandbox), 800);
 }
@@ -809,10 +815,12 @@ fn a_dated_transfer_under_the_short_bic_of_an_old_transaction_is_refused() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 #[should_panic(expected = "it gets 503")]
 fn known_limit_a_transaction_of_release_0_4_keeps_its_conflict_in_a_halt() {
     let protocol_version = Some(keyturn_crypto::ProtocolVersion::V5);
-    let (sandbox, net) = with_bank(&Init { protocol_version, ..quick(2) });
+    let (sandbox, net) = crate::wallets::with_old_bank(&Init { protocol_version, ..quick(2) });
+    let net = sandbox.upgrade(&net);
     let (gateway, marked) =
         (start(&sandbox, "BBBBFRPP", "test:1"), by_txid().replace("TX-1", "TX-2"));
     ok(gateway.pay(&with(&orders(&sandbox)("AAAADEFFXXX/TX-1", 100), "memo", "EUR 1 BBBBFRPPXXX")));

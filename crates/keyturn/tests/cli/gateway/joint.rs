@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use super::clearing::{balance, post};
 use super::{Gateway, earlier, ok, orders, refused};
 use crate::operators::{activation, pass};
-use crate::support::{Sandbox, quick, version_4};
+use crate::support::{Sandbox, quick};
 use crate::wallets::shell;
 
 /// Opens `treasury`, which takes two of `ann`, `bob` and `cy`, and gives its id.
@@ -118,7 +118,7 @@ fn a_joint_accounts_gateway_pays_through_two_changes_of_holders_and_both_migrati
 #[test]
 fn a_gateway_follows_an_account_that_becomes_joint_only_if_it_has_enough_holders() {
     let sandbox = Sandbox::new();
-    let _net = sandbox.network(&version_4(quick(1)));
+    let _net = sandbox.network(&quick(1));
     open_treasury(&sandbox);
     sandbox.ok("account open cy --from test:0 --amount 9");
     let [alone, helped] =
@@ -128,5 +128,4 @@ fn a_gateway_follows_an_account_that_becomes_joint_only_if_it_has_enough_holders
     let said = refused(503, "missing_key", alone.pay(&rent));
     assert!(said.to_string().contains("the keys of 1 more"), "{said}");
     assert_eq!(ok(helped.pay(&rent))["outcome"], "settled");
-    refused(400, "malformed", post(&helped, "/v1/atomic", &json!({"payments": [rent]})));
 }

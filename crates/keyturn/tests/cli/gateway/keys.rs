@@ -6,7 +6,6 @@ use std::thread;
 use keyturn::localnet::free_ports;
 
 use super::{Gateway, earlier, ok, orders, refused};
-use crate::operators::{activation, pass};
 use crate::signer::{new_token, succeed};
 use crate::support::{Sandbox, quick, version_4};
 use crate::wallets::{balance, shell, with_bank};
@@ -102,13 +101,15 @@ fn a_copy_that_lacks_the_new_keys_says_so_and_pays_once_it_has_them() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_payment_from_before_version_5_is_not_made_again_after_the_raise() {
-    let (sandbox, net) = with_bank(&version_4(crate::paying::short_window(1)));
+    let (sandbox, net) = crate::wallets::with_old_bank(&version_4(crate::paying::short_window(1)));
     let (gateway, order) = (Gateway::start(&sandbox, "--from bank"), orders(&sandbox));
     let rent = earlier(&ok(gateway.pay(&order("rent", 1))));
-    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 5"));
+    gateway.stop();
+    let net = sandbox.upgrade(&net);
     crate::support::wait_blocks(&net, 0, 45);
-    for copy in [gateway, Gateway::start(&sandbox, "--from bank")] {
+    for copy in [(); 2].map(|()| Gateway::start(&sandbox, "--from bank")) {
         assert_eq!(ok(copy.pay(&order("rent", 1))), rent);
         assert_eq!(copy.read("/v1/payments/rent"), rent);
         ok(copy.pay(&order("new", 10)));

@@ -142,11 +142,10 @@ fn beside_a_gateway_of_release_0_4_1_nothing_is_paid_twice_or_gets_a_wrong_statu
 #[test]
 #[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn what_release_0_4_1_paid_on_version_5_is_not_paid_again_and_keeps_its_status_if_it_was_marked() {
-    let (sandbox, net) = with_bank(&at_version(5, quick(1)));
+    let (sandbox, net) = crate::wallets::with_old_bank(&at_version(5, quick(1)));
+    sandbox.upgrade_commands();
     let (new, old) = (start(&sandbox, "BBBBFRPP", "test:1"), release_0_4_1(&sandbox));
     let (unmarked, marked) = (message(&[(1, "1")]), by_txid());
-    let ours = marked.replace("TX-1", "TX-2");
-    assert_eq!((statuses(&new, &ours), met(&old, &ours)), ("ACSC".to_owned(), "settled".into()));
     assert_eq!([&unmarked, &marked].map(|it| statuses(&old, it)), ["ACSC"; 2]);
     activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 6"));
     assert_eq!(statuses(&new, &marked), "ACSC");
@@ -154,5 +153,5 @@ fn what_release_0_4_1_paid_on_version_5_is_not_paid_again_and_keeps_its_status_i
         [unmarked, marked.replace("INV-1", "INV-2")].map(|it| met(&new, &it)),
         ["settled"; 2]
     );
-    assert_eq!(balance(&sandbox), 700);
+    assert_eq!(balance(&sandbox), 800);
 }

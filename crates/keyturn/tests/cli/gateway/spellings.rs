@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::iso20022::{by_txid, message, met, post, start, statuses};
 use super::{Gateway, ok, orders, refused, send, with};
-use crate::operators::{activation, api, pass};
+use crate::operators::api;
 use crate::relay::{Fault, LOG, Relay};
 use crate::support::{Sandbox, at_version, quick, until};
 use crate::wallets::{balance, with_bank};
@@ -177,9 +177,10 @@ fn of_a_transaction_and_a_payment_under_its_member_id_that_come_at_once_only_one
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn no_new_payment_asks_the_log_also_on_an_upgraded_network() {
-    let (sandbox, net) = with_bank(&at_version(5, quick(1)));
-    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 6"));
+    let (sandbox, net) = crate::wallets::with_old_bank(&at_version(5, quick(1)));
+    let net = sandbox.upgrade(&net);
     drop(start(&sandbox, "BBBBFRPP", "test:1"));
     let node = Relay::new(api(&net, 0), LOG, Fault::Hang);
     let options = format!("--from bank --currency EUR --directory agents.csv --node {}", node.url);

@@ -220,7 +220,7 @@ fn the_signed_draft_holds_and_the_unsigned_one_is_not_signed_unchecked() {
     let shown = ok(&sandbox, "payment show signed.json --genesis genesis.json");
     assert_eq!((&shown["signatures"], &shown["lacking"]), (&json!(1), &json!(0)));
     let sign = "payment sign draft.json --genesis genesis.json --from bank --out again.json";
-    sandbox.fails("unchecked", &format!("{sign} --offline"));
+    sandbox.fails("voided", &format!("{sign} --offline"));
 }
 
 #[test]
@@ -334,10 +334,8 @@ fn the_wallet_finds_its_keys_in_the_token() {
     let [account, mut draft] = ["token/wallet/account.json", "draft.json"]
         .map(|file| serde_json::from_slice::<Value>(&read(&sandbox, file)).unwrap());
     (draft["sender"], draft["keys"]) = (account["id"].clone(), account["keys"].clone());
-    let after = keyturn_crypto::Hash::default();
-    let reference = keyturn_client::History::fresh_reference(after);
-    draft["after"] = json!(after);
-    draft["payments"] = json!([{"line": 1, "to": PAYEE, "amount": "1", "reference": reference}]);
+    // A withdrawal needs no proof that it is unpaid.
+    (draft["format"], draft["cancel"]) = (json!(2), json!(true));
     fs::write(sandbox.path("draft.json"), draft.to_string()).unwrap();
     let sign = "payment sign draft.json --genesis genesis.json --from token/wallet --out out.json";
     let mut sign = sandbox.keyturn(sign);

@@ -48,22 +48,12 @@ fn the_home_goes_on_and_knows_each_signed_draft_and_the_wallets_record() {
 }
 
 #[test]
-fn a_holder_still_knows_what_it_has_signed() {
+fn a_holder_does_not_sign_its_draft_again() {
     let sandbox = scratch_copy(FOLDER);
     let signed = fs::read(sandbox.path("signed.json")).unwrap();
     let mut draft: Value = serde_json::from_slice(&signed).unwrap();
     draft["approvals"] = json!({});
     fs::write(sandbox.path("draft"), draft.to_string()).unwrap();
     let sign = "payment sign draft --from ann --out draft --genesis genesis.json --offline";
-    sandbox.fails("unchecked", sign);
-
-    let [network, sender] = ["network", "sender"].map(|name| draft[name].as_str().unwrap());
-    let ann = keyturn_client::Wallet::open(&sandbox.path("ann")).unwrap();
-    let record = ann.signed_for(network.parse().unwrap(), sender.parse().unwrap());
-    let references = draft["payments"].as_array().unwrap().iter().map(|line| {
-        line["reference"].as_str().unwrap().parse::<keyturn_client::ReferenceText>().unwrap()
-    });
-    for text in references {
-        assert!(!record.attempts([text.reference()]).unwrap().is_empty(), "{text:?}");
-    }
+    sandbox.fails("voided", sign);
 }

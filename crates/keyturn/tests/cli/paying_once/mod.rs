@@ -27,8 +27,9 @@ fn a_search_that_starts_above_the_tip_is_refused() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_look_up_names_every_outcome_and_money_that_moved_counts_most() {
-    let sandbox = Sandbox::new();
+    let sandbox = Sandbox::of_release();
     let net = sandbox
         .network(&Init { balance: Some(Amount(10)), ..crate::support::version_4(short_window(1)) });
     let pay = "transfer --from test:0 --to test:1 --amount 15 --reference rent";
@@ -67,6 +68,7 @@ fn a_look_up_names_every_outcome_and_money_that_moved_counts_most() {
         let receipt = (0..10).find_map(|_| attempt()).expect("every attempt expired");
         assert_eq!(receipt.outcome == Outcome::Settled, outcome == "settled");
     }
+    let net = sandbox.upgrade(&net);
     let found = sandbox.ok("receipt get --from test:0 --reference rent");
     let outcomes: Vec<_> =
         found["outcomes"].as_array().unwrap().iter().map(|it| &it["outcome"]).collect();
@@ -95,11 +97,13 @@ fn a_uuid_is_one_payment_however_it_is_spelt() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_uuid_that_release_0_1_paid_under_its_hash_is_still_found() {
-    let sandbox = Sandbox::new();
-    sandbox.network(&crate::support::version_4(quick(1)));
+    let sandbox = Sandbox::of_release();
+    let net = sandbox.network(&crate::support::version_4(quick(1)));
     let hashed = format!("{:.32}", Hash::raw(UUID.to_uppercase().as_bytes()));
     let first = sandbox.ok(&format!("{PAY} --reference {hashed}"));
+    sandbox.upgrade(&net);
     assert_eq!(sandbox.ok(&format!("{PAY} --reference {UUID}"))["id"], first["id"]);
     assert_eq!(
         sandbox.ok(&format!("receipt get --from test:0 --reference {UUID}"))["id"],

@@ -8,12 +8,12 @@ use super::{balance, shell};
 use crate::operators::api;
 use crate::paying::short_window;
 use crate::relay::{Fault, Relay};
-use crate::support::{Sandbox, at_version, quick, wait_blocks};
+use crate::support::{Sandbox, quick, wait_blocks};
 
 #[test]
 fn a_repeat_below_the_floor_gets_its_first_outcome_and_only_a_statement_shows_too_old() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&at_version(5, short_window(1)));
+    let net = sandbox.network(&short_window(1));
     sandbox.ok("account new bank --suite classical --dated");
     let opened =
         sandbox.ok("account open bank --from test:0 --amount 1000")["time"].as_u64().unwrap();
@@ -55,7 +55,7 @@ fn a_repeat_below_the_floor_gets_its_first_outcome_and_only_a_statement_shows_to
 #[test]
 fn a_file_with_memos_and_creation_times_is_paid_once_and_so_are_its_results_and_its_draft() {
     let sandbox = Sandbox::new();
-    let _net = sandbox.network(&at_version(5, quick(1)));
+    let _net = sandbox.network(&quick(1));
     sandbox.ok("account new bank --suite classical --dated");
     let opened = sandbox.ok("account open bank --from test:0 --amount 1000")["time"].as_u64();
     let now = format_time(opened.unwrap());
@@ -85,7 +85,7 @@ fn a_file_with_memos_and_creation_times_is_paid_once_and_so_are_its_results_and_
 #[test]
 fn load_opens_dated_accounts_and_pays_between_them() {
     let sandbox = Sandbox::new();
-    let _net = sandbox.network(&at_version(5, quick(1)));
+    let _net = sandbox.network(&quick(1));
     let load = "load --dated --accounts 10 --rate 40 --seconds 1 --bulk 4 --timeout 150";
     let summary = sandbox.ok(&format!("{load} --history rows"));
     assert!(summary["settled"] == summary["offered"] && summary["settled"] != 0, "{summary}");

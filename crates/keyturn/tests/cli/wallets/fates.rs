@@ -8,7 +8,7 @@ use keyturn_client::ReferenceText;
 use super::files_of_payments::write;
 use super::{balance, meanwhile, pay_quoted, quoted, shell, with_bank};
 use crate::gateway::{Gateway, orders, refused};
-use crate::operators::{activation, api, pass};
+use crate::operators::api;
 use crate::paying::short_window;
 use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, at_version, quick, wait_blocks};
@@ -107,11 +107,12 @@ fn a_row_in_conflict_is_not_called_unpaid() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_slow_search_claims_no_block_that_it_has_not_read() {
-    let (sandbox, net) = with_bank(&at_version(4, short_window(1)));
+    let (sandbox, net) = crate::wallets::with_old_bank(&at_version(4, short_window(1)));
     let transfer = "transfer --to test:1 --amount 1 --reference";
     sandbox.ok(&format!("{transfer} old --from test:2"));
-    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 5"));
+    let net = sandbox.upgrade(&net);
     write(&sandbox, "to,amount,reference\nTO,1,A\nTO,900000000000000,too-much\n");
     sandbox.forget_anchors();
     // The client's newest block stops being recent after five seconds.
@@ -181,11 +182,15 @@ fn a_quoted_reference_gets_its_first_outcome_and_makes_no_new_payment() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_gateway_finds_what_an_earlier_release_paid_in_quotes_under_version_5() {
     let version = Some(keyturn_crypto::ProtocolVersion::V5);
-    let (sandbox, _net) =
-        with_bank(&keyturn::localnet::Init { protocol_version: version, ..quick(1) });
+    let (sandbox, net) = crate::wallets::with_old_bank(&keyturn::localnet::Init {
+        protocol_version: version,
+        ..quick(1)
+    });
     let (first, order) = (pay_quoted(&sandbox, "rent"), orders(&sandbox));
+    sandbox.upgrade(&net);
     let gateway = Gateway::start(&sandbox, "--from bank");
     for indexed in [0, first["height"].as_u64().unwrap()] {
         crate::support::until("it is indexed", || gateway.metric("indexed_height") >= indexed);

@@ -343,8 +343,9 @@ fn a_row_that_release_0_1_pays_from_a_column_after_the_forecast_is_not_paid_agai
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_reference_that_has_lost_its_last_separators_is_not_paid_again() {
-    let (sandbox, _net) = with_bank(&crate::support::version_4(quick(1)));
+    let (sandbox, net) = crate::wallets::with_old_bank(&crate::support::version_4(quick(1)));
     // As release 0.3 paid them from a file.
     let [.., last] = [("BILL-7;", 1), ("BILL-8,,,", 2), ("BILL-9;", 4)].map(|(text, amount)| {
         let hex = text.parse::<ReferenceText>().unwrap().reference();
@@ -352,6 +353,7 @@ fn a_reference_that_has_lost_its_last_separators_is_not_paid_again() {
             .ok(&format!("transfer --from bank --to test:1 --amount {amount} --reference {hex}"));
         hex
     });
+    sandbox.upgrade(&net);
     write(&sandbox, "to,amount,reference\nTO,1,BILL-7\nTO,2,BILL-8\n");
     assert_eq!(sandbox.ok(PAY)["earlier"], 2);
     assert_eq!(balance(&sandbox), 993);

@@ -1,8 +1,6 @@
 //! What commands say of a frozen account.
 
-use keyturn::localnet::Init;
 use keyturn_api::{AccountRecord, ErrorCode};
-use keyturn_crypto::ProtocolVersion;
 
 use super::{shell, with_bank};
 use crate::operators::{activation, api, pass};
@@ -12,8 +10,7 @@ use crate::support::{Sandbox, quick, start_until_voting, until, wait_blocks};
 
 #[test]
 fn every_command_knows_whether_an_account_is_frozen() {
-    let (sandbox, net) =
-        with_bank(&Init { protocol_version: Some(ProtocolVersion::V3), ..quick(1) });
+    let (sandbox, net) = with_bank(&quick(1));
     write_payments(&sandbox, 1);
     sandbox.ok("account new safe --suite lattice");
     sandbox.ok("account open safe --from test:0 --amount 10");

@@ -1,13 +1,10 @@
 //! Accounts of several holders, and drafts that wait for them.
 
 use keyturn::localnet::Localnet;
-use keyturn_api::{ErrorCode, paths};
 
-use super::signing::sign_unchecked;
-use super::{balance, edit_draft, shell, with_bank};
-use crate::operators::{activation, api, pass};
+use super::{balance, shell, with_bank};
+use crate::operators::{activation, pass};
 use crate::paying::{short_window, write_payments};
-use crate::relay::{Fault, HISTORY, Relay};
 use crate::signer::{new_token, succeed};
 use crate::support::{Sandbox, quick, until, wait_blocks};
 
@@ -19,7 +16,7 @@ pub fn sign(sandbox: &Sandbox, holders: &str) -> u64 {
 
 /// The account `bank` belongs to any two of `ann`, `bob` and `cy`, and has kept its id.
 pub fn with_board() -> (Sandbox, Localnet) {
-    let (sandbox, net) = with_bank(&crate::support::version_4(short_window(1)));
+    let (sandbox, net) = with_bank(&short_window(1));
     for (holder, suite) in [("ann", "hybrid"), ("bob", "lattice"), ("cy", "hybrid")] {
         sandbox.ok(&format!("account new {holder} --suite {suite}"));
     }
@@ -60,7 +57,7 @@ fn two_holders_pay_a_file_once_windows_after_its_draft_and_one_cannot() {
 }
 
 #[test]
-fn two_holders_replace_the_third_and_that_voids_a_signed_draft() {
+fn two_holders_replace_the_third_and_a_signed_draft_then_pays_nothing() {
     let (sandbox, _net) = with_board();
     let draft = "payment draft --from bank --to test:1 --amount 7 --reference rent --out draft";
     sandbox.ok(draft);
@@ -74,7 +71,7 @@ fn two_holders_replace_the_third_and_that_voids_a_signed_draft() {
     sandbox.ok("payment submit draft");
 
     let (status, report) = sandbox.run("payment submit early");
-    assert!(status == 1 && report.to_string().contains("it is void"), "{report}");
+    assert!(status == 1 && report["settled"] == 0, "{report}");
     sandbox.ok(draft);
     sandbox.fails("missing_key", "payment sign draft --from cy --out draft");
     sign(&sandbox, "ann dee");
@@ -107,34 +104,6 @@ fn a_joint_account_is_opened_from_its_own_file_and_a_bad_one_is_not_written() {
 }
 
 #[test]
-fn a_file_that_may_still_settle_is_not_called_void_or_in_conflict() {
-    let (sandbox, net) = with_bank(&crate::support::version_4(quick(1)));
-    write_payments(&sandbox, 300);
-    shell(&sandbox, "cp -a bank cold");
-    sandbox.ok("payment draft day.csv --from bank --valid-hours 1 --out draft");
-    sign(&sandbox, "bank");
-    let refuse = Fault::Times(3, Box::new(Fault::Refuse(ErrorCode::Malformed)));
-    let relay = Relay::new(&net.network.validators[0].api, paths::TRANSFERS, refuse);
-    let (status, report) = sandbox.run(&format!("payment submit draft --node {}", relay.url));
-    let last = report["unpaid"][299].to_string();
-    assert!(status == 1 && last.contains("may still take effect"), "{last}");
-    assert_eq!(sandbox.ok("payment submit draft")["settled"], 300);
-
-    // This draft has not seen that its reference is held.
-    sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference rent");
-    let other = "--to test:1 --amount 2 --reference other";
-    sandbox.ok(&format!("payment draft --from bank {other} --valid-hours 1 --out draft"));
-    edit_draft(&sandbox, |it| {
-        it["payments"][0]["reference"] = "rent".into();
-        it.as_object_mut().unwrap().remove("history");
-    });
-    sign_unchecked(&sandbox, "cold");
-    let pruned = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
-    let (_, report) = sandbox.run(&format!("payment submit signed --node {}", pruned.url));
-    assert!(report.to_string().contains("may still take"), "{report}");
-}
-
-#[test]
 fn a_holder_who_never_signed_a_payment_does_not_take_the_drafters_word_that_it_is_unpaid() {
     let (sandbox, net) = with_board();
     let draft = "payment draft --from bank --to test:1 --amount 7 --out draft --reference";
@@ -148,10 +117,10 @@ fn a_holder_who_never_signed_a_payment_does_not_take_the_drafters_word_that_it_i
     shell(&sandbox, "sed s/other/rent/ draft > again");
     sandbox.forget_anchors();
     let paid = sandbox.fails("conflict", "payment sign again --from cy --out again");
-    assert!(paid.contains("paid twice"), "{paid}");
+    assert!(paid.contains("has used the reference"), "{paid}");
     shell(&sandbox, r#"sed 's/"threshold": 2/"threshold": 3/' draft > stricter"#);
     sandbox.fails("bad_input", "payment sign stricter --from cy --out stricter");
-    sandbox.fails("voided", "payment sign first --from cy --out first");
+    sandbox.fails("conflict", "payment sign first --from cy --out first");
     assert_eq!(sandbox.ok("payment sign draft --from cy --out draft")["checked"], true);
 }
 

@@ -7,7 +7,7 @@ use keyturn_client::{Client, Light, Options, Paid, Payment, ReferenceText, Telle
 use serde_json::Value;
 
 use super::sent_record::{pay, prune};
-use super::{balance, shell, with_bank};
+use super::{balance, shell};
 use crate::gateway::Gateway;
 use crate::operators::{activation, api, pass};
 use crate::paying::{short_window, write_payments};
@@ -19,7 +19,7 @@ const PAY: &str = "transfer --from bank --to test:1 --amount 1 --reference";
 
 /// The wallet has orders in its runs and in `recent`, and the relay's node has none of them.
 fn with_last_copy() -> (Sandbox, Localnet, Relay) {
-    let (sandbox, net) = with_bank(&version_4(quick(1)));
+    let (sandbox, net) = crate::wallets::with_old_bank(&version_4(quick(1)));
     for reference in ["first", "second", "third"] {
         sandbox.ok(&format!("{PAY} {reference}"));
     }
@@ -28,42 +28,13 @@ fn with_last_copy() -> (Sandbox, Localnet, Relay) {
 }
 
 #[test]
-fn a_payment_on_another_network_leaves_the_record_of_the_first() {
-    let (sandbox, _net, pruned) = with_last_copy();
-    let (other, other_net) = (Sandbox::new(), version_4(quick(1)));
-    let other_net = other.network(&other_net);
-    let bank = sandbox.path("bank").display().to_string();
-    other.ok(&format!("account open {bank} --from test:0 --amount 10"));
-    let other_pruned = Relay::new(api(&other_net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
-    for reference in ["fourth", "fifth"] {
-        let there =
-            format!("{} {reference} --node {}", PAY.replace("bank", &bank), other_pruned.url);
-        other.ok(&there);
-        sandbox.ok(&format!("{PAY} {reference} --node {}", pruned.url));
-    }
-}
-
-#[test]
-fn a_file_that_cannot_be_read_for_a_while_is_not_replaced() {
-    let (sandbox, _net, pruned) = with_last_copy();
-    let snapshot = "cd bank/sent; find . -type f -name whole | sort | xargs sha256sum";
-    let before = shell(&sandbox, snapshot);
-    for file in shell(&sandbox, "ls bank/sent/*/whole").lines() {
-        // No user can read a link to itself.
-        shell(&sandbox, &format!("mv {file} kept; ln -s $(basename {file}) {file}"));
-        sandbox.ok(&format!("{PAY} first"));
-        shell(&sandbox, &format!("test -L {file}; rm {file}; mv kept {file}"));
-        assert_eq!(shell(&sandbox, snapshot), before, "{file}");
-    }
-    sandbox.ok(&format!("{PAY} fourth --node {}", pruned.url));
-}
-
-#[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_wallet_joins_its_own_receipts_that_nodes_have_pruned_to_their_list_of_later_orders() {
     let (sandbox, net, _) = with_last_copy();
     shell(&sandbox, "cp -a bank copy");
     let other = sandbox.ok(&format!("{} other", PAY.replace("bank", "copy")));
     let own = sandbox.ok("receipt get --from copy --reference third")["height"].as_u64().unwrap();
+    let net = sandbox.upgrade(&net);
     let pruned = Relay::new(api(&net, 0), HISTORY, Fault::PrunedBelow(own + 1));
     assert_eq!(
         sandbox.ok(&format!("{PAY} other --node {}", pruned.url)),
@@ -72,8 +43,10 @@ fn a_wallet_joins_its_own_receipts_that_nodes_have_pruned_to_their_list_of_later
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_short_draft_is_submitted_and_found_again_on_pruning_nodes() {
-    let (sandbox, _net, pruned) = with_last_copy();
+    let (sandbox, net, pruned) = with_last_copy();
+    sandbox.upgrade(&net);
     sandbox.ok("payment draft --from bank --to test:1 --amount 1 --reference rent --out draft");
     sandbox.ok("payment sign draft --from bank --out draft");
     let submit = format!("payment submit draft --node {}", pruned.url);
@@ -81,19 +54,9 @@ fn a_short_draft_is_submitted_and_found_again_on_pruning_nodes() {
     assert_eq!(sandbox.ok(&submit)["earlier"], 1);
 }
 
-#[test]
-fn an_order_of_another_copy_that_a_statement_showed_is_not_needed_from_nodes_again() {
-    let (sandbox, _net, pruned) = with_last_copy();
-    shell(&sandbox, "cp -a bank copy");
-    sandbox.ok(&format!("{} other", PAY.replace("bank", "copy")));
-    sandbox.ok("transfer --from bank --to test:1 --amount 1 --again");
-    sandbox.ok(&format!("{PAY} fourth"));
-    sandbox.ok(&format!("{PAY} fifth --node {}", pruned.url));
-}
-
 /// The wallet `bank` has paid the 300 rows of `day.csv` by a long draft, which was submitted twice.
 fn with_submitted() -> (Sandbox, Localnet, [Relay; 2]) {
-    let (sandbox, net) = with_bank(&version_4(quick(1)));
+    let (sandbox, net) = crate::wallets::with_old_bank(&version_4(quick(1)));
     write_payments(&sandbox, 300);
     sandbox.ok("payment draft day.csv --from bank --valid-hours 1 --out draft");
     sandbox.ok("payment sign draft --from bank --out draft");
@@ -105,8 +68,10 @@ fn with_submitted() -> (Sandbox, Localnet, [Relay; 2]) {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_wallet_takes_over_the_orders_that_its_machine_has_submitted() {
-    let (sandbox, _net, [gone, _]) = with_submitted();
+    let (sandbox, net, [gone, _]) = with_submitted();
+    sandbox.upgrade(&net);
     let pay = format!("transfer --from bank --to test:1 --amount 1 --node {}", gone.url);
     sandbox.ok(&format!("{pay} --reference new"));
     sandbox.forget_anchors();
@@ -116,8 +81,10 @@ fn a_wallet_takes_over_the_orders_that_its_machine_has_submitted() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn rows_that_a_long_draft_has_paid_are_known_with_no_receipt_or_else_named() {
-    let (sandbox, _net, [_no_lists, gone]) = with_submitted();
+    let (sandbox, net, [_no_lists, gone]) = with_submitted();
+    sandbox.upgrade(&net);
     sandbox.ok("pay day.csv --from bank --dry-run");
     let pay = format!("pay day.csv --from bank --node {}", gone.url);
     for again in [&pay, &format!("payment submit draft --node {}", gone.url)] {
@@ -129,9 +96,10 @@ fn rows_that_a_long_draft_has_paid_are_known_with_no_receipt_or_else_named() {
 
 /// Drafts a partly paid file with `options`, at a node that has pruned the paid row.
 fn draft_the_rest(options: &str) -> Value {
-    let (sandbox, net) = with_bank(&version_4(quick(1)));
+    let (sandbox, net) = crate::wallets::with_old_bank(&version_4(quick(1)));
     write_payments(&sandbox, 1);
     sandbox.ok("pay day.csv --from bank");
+    let net = sandbox.upgrade(&net);
     write_payments(&sandbox, 2);
     let gone = Relay::new(api(&net, 0), crate::relay::HISTORY, Fault::Refuse(ErrorCode::Pruned));
     wait_blocks(&net, 0, 1);
@@ -140,6 +108,7 @@ fn draft_the_rest(options: &str) -> Value {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_draft_from_a_wallets_account_file_uses_the_record_beside_it() {
     let drafted = draft_the_rest("--allow-duplicates");
     assert_eq!(drafted["earlier"], 1, "{drafted}");
@@ -147,6 +116,7 @@ fn a_draft_from_a_wallets_account_file_uses_the_record_beside_it() {
 
 /// Only blocks and statements have the receivers and amounts that show an edited row.
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 #[should_panic(expected = "give --allow-duplicates")]
 fn known_limit_a_partly_paid_file_is_finished_at_a_node_that_has_pruned_its_blocks() {
     let drafted = draft_the_rest("");
@@ -158,8 +128,9 @@ fn without_history(net: &Localnet) -> Relay {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_wallet_pays_where_no_history_is_served_and_an_older_copy_of_it_does_not() {
-    let (sandbox, net) = with_bank(&version_4(short_window(1)));
+    let (sandbox, net) = crate::wallets::with_old_bank(&version_4(short_window(1)));
     let relay = without_history(&net);
     let pruned = |command: &str| format!("{command} --node {}", relay.url);
     write_payments(&sandbox, 1300);
@@ -170,19 +141,22 @@ fn a_wallet_pays_where_no_history_is_served_and_an_older_copy_of_it_does_not() {
     sandbox.ok("transfer --from test:0 --to bank --amount 10");
     let rent = sandbox.ok(&pruned(&pay("bank", "rent")));
     wait_blocks(&net, 0, 45);
+    sandbox.upgrade(&net);
 
     assert_eq!(sandbox.ok(&pruned(&pay("bank", "rent")))["id"], rent["id"]);
     assert_eq!(sandbox.ok(&pruned("pay day.csv --from bank"))["earlier"], 1300);
     sandbox.fails("pruned", &pruned(&pay("copy", "rent")));
     assert_eq!(sandbox.ok(&pay("copy", "rent"))["id"], rent["id"]);
     sandbox.ok(&pruned(&pay("copy", "tax")));
-    sandbox.fails("pruned", &pruned(&pay("bank", "tax")));
+    assert_eq!(sandbox.ok(&pruned(&pay("bank", "tax")))["earlier"], true);
     assert_eq!(balance(&sandbox), 707);
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn on_a_pruning_node_a_wallet_pays_by_every_command_and_its_backup_stops() {
-    let (sandbox, net) = with_bank(&Init { body_blocks: Some(1), ..version_4(short_window(1)) });
+    let (sandbox, net) =
+        crate::wallets::with_old_bank(&Init { body_blocks: Some(1), ..version_4(short_window(1)) });
     shell(&sandbox, "cp -a bank backup");
     sandbox.ok(&pay("bank", "rent"));
     sandbox.ok("account rekey bank --without-backup --suite hybrid");
@@ -200,6 +174,7 @@ fn on_a_pruning_node_a_wallet_pays_by_every_command_and_its_backup_stops() {
     sandbox.ok("payment submit draft");
     assert_eq!(sandbox.ok("payment submit draft")["earlier"], 1);
     sandbox.ok(&pay("bank", "water"));
+    sandbox.upgrade(&net);
 
     // The backup is on another machine, which has no record either.
     shell(&sandbox, "cp -a bank/keys backup");
@@ -212,21 +187,25 @@ fn on_a_pruning_node_a_wallet_pays_by_every_command_and_its_backup_stops() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_wallet_that_pays_right_through_the_activation_needs_no_history_afterwards() {
-    let (sandbox, net) = with_bank(&before_version_4(quick(1)));
+    let (sandbox, net) = crate::wallets::with_old_bank(&before_version_4(quick(1)));
     sandbox.ok(&pay("bank", "before"));
     activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 4"));
     for reference in ["first", "second", "third"] {
         sandbox.ok(&pay("bank", reference));
     }
+    let net = sandbox.upgrade(&net);
     let relay = without_history(&net);
     sandbox.ok(&format!("{} --node {}", pay("bank", "later"), relay.url));
     assert_eq!(balance(&sandbox), 995);
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_damaged_record_shows_no_reference_to_be_unused_and_is_made_anew() {
-    let (sandbox, _net, pruned) = with_last_copy();
+    let (sandbox, net, pruned) = with_last_copy();
+    sandbox.upgrade(&net);
     shell(&sandbox, "truncate -s -60 bank/sent/*/whole");
     sandbox.fails("pruned", &format!("{PAY} first --node {}", pruned.url));
     assert_eq!(sandbox.ok(&format!("{PAY} first"))["earlier"], true);
@@ -234,19 +213,21 @@ fn a_damaged_record_shows_no_reference_to_be_unused_and_is_made_anew() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_settled_draft_is_known_from_a_record_that_lacks_the_later_orders() {
     let (sandbox, net, _) = with_submitted();
     sandbox.ok(&format!("{PAY} later"));
-    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 5"));
+    let net = sandbox.upgrade(&net);
     let routes = "statement|/sent|/v1/transfers";
     let gone = Relay::new(api(&net, 0), routes, Fault::Refuse(ErrorCode::Pruned));
     assert_eq!(sandbox.ok(&format!("payment submit draft --node {}", gone.url))["earlier"], 300);
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_pruned_payment_from_before_the_raise_is_looked_up_and_fails_no_other_callers() {
     let (sandbox, net, [_no_lists, gone]) = with_submitted();
-    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 5"));
+    let net = sandbox.upgrade(&net);
     sandbox.ok(&format!("{PAY} listing"));
     sandbox.forget_anchors();
     let gateway = Gateway::start(&sandbox, &format!("--from bank --node {}", gone.url));

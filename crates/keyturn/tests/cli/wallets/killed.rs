@@ -44,21 +44,57 @@ fn a_transfer_with_no_reference_is_not_repeated_while_its_outcome_is_unreported(
 
 #[test]
 fn a_wallet_that_was_killed_goes_on_though_nodes_have_pruned_its_order() {
-    [4, 5].into_iter().for_each(kill_and_prune);
+    let (sandbox, net) = with_bank(&quick(1));
+    crate::paying::write_payments(&sandbox, 3);
+    for (name, command, expected) in [
+        ("a", format!("{PAY} 10 --reference rent"), 989),
+        ("b", format!("{PAY} 5000 --reference rejected"), 988),
+        ("c", "pay day.csv --from bank".to_owned(), 984),
+    ] {
+        kill_during(&sandbox, &net, &command);
+        go_on(&sandbox, &net, (name, &command));
+        assert_eq!(balance(&sandbox), expected);
+    }
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
+fn a_wallet_that_was_killed_before_version_5_goes_on_though_nodes_have_pruned_its_order() {
+    for (command, expected) in [
+        (format!("{PAY} 10 --reference rent"), 989),
+        (format!("{PAY} 5000 --reference rejected"), 999),
+        ("pay day.csv --from bank".to_owned(), 996),
+    ] {
+        let (sandbox, net) = super::with_old_bank(&at_version(4, quick(1)));
+        crate::paying::write_payments(&sandbox, 3);
+        kill_during(&sandbox, &net, &command);
+        go_on(&sandbox, &sandbox.upgrade(&net), ("new", &command));
+        assert_eq!(balance(&sandbox), expected);
+    }
+}
+
+/// Pays under a new `name` and runs the killed `command` again, at a node that has pruned all.
+fn go_on(sandbox: &Sandbox, net: &Localnet, (name, command): (&str, &str)) {
+    let gone = pruned(net);
+    sandbox.ok(&format!("{PAY} 1 --reference {name} --node {}", gone.url));
+    sandbox.run(&format!("{command} --node {}", gone.url));
+}
+
+#[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_killed_rekey_is_noted_in_the_wallet_itself() {
-    let (sandbox, net) = with_bank(&at_version(4, quick(1)));
+    let (sandbox, net) = crate::wallets::with_old_bank(&at_version(4, quick(1)));
     kill_during(&sandbox, &net, "account rekey bank --without-backup --suite hybrid");
+    let net = sandbox.upgrade(&net);
     sandbox.forget_anchors();
     let gone = pruned(&net);
     sandbox.ok(&format!("{PAY} 1 --reference rent --node {}", gone.url));
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_killed_order_is_joined_with_later_ones_that_a_node_still_has() {
-    let (sandbox, net) = with_bank(&at_version(4, quick(1)));
+    let (sandbox, net) = crate::wallets::with_old_bank(&at_version(4, quick(1)));
     shell(&sandbox, "cp -a bank copy");
     kill_during(&sandbox, &net, &format!("{PAY} 1 --reference rent"));
     let first = height(&net, 0) + 1;
@@ -70,26 +106,11 @@ fn a_killed_order_is_joined_with_later_ones_that_a_node_still_has() {
     }));
     let gone = Relay::new(&gone.url, "/v1/status", say_so);
     sandbox.ok("transfer --from copy --to test:1 --amount 1 --reference tax");
+    sandbox.upgrade(&net);
     for reference in ["fee", "tax", "rent"] {
         sandbox.ok(&format!("{PAY} 1 --reference {reference} --node {}", gone.url));
     }
     assert_eq!(balance(&sandbox), 997);
-}
-
-fn kill_and_prune(version: u16) {
-    let (sandbox, net) = with_bank(&at_version(version, quick(1)));
-    crate::paying::write_payments(&sandbox, 3);
-    for (name, command, expected) in [
-        ("a", format!("{PAY} 10 --reference rent"), 989),
-        ("b", format!("{PAY} 5000 --reference rejected"), 988),
-        ("c", "pay day.csv --from bank".to_owned(), 984),
-    ] {
-        kill_during(&sandbox, &net, &command);
-        let gone = pruned(&net);
-        sandbox.ok(&format!("{PAY} 1 --reference {name} --node {}", gone.url));
-        sandbox.run(&format!("{command} --node {}", gone.url));
-        assert_eq!(balance(&sandbox), expected);
-    }
 }
 
 #[test]

@@ -9,18 +9,17 @@ use serde_json::Value;
 
 use super::sent_record::prune;
 use super::{balance, shell, with_bank};
-use crate::operators::{activation, api, pass};
+use crate::operators::api;
 use crate::paying::{short_window, write_payments};
 use crate::relay::{Fault, HISTORY, LOG, Relay};
-use crate::support::{at_version, quick, wait_blocks};
+use crate::support::{quick, wait_blocks};
 
 const RENT: &str = "transfer --from bank --to test:1 --reference rent --amount";
 const GET: &str = "receipt get --from bank --reference";
 
 #[test]
 fn a_node_that_has_pruned_everything_proves_each_first_outcome_to_a_wallet_of_bare_keys() {
-    let (sandbox, net) =
-        with_bank(&at_version(5, Init { body_blocks: Some(1), ..short_window(1) }));
+    let (sandbox, net) = with_bank(&Init { body_blocks: Some(1), ..short_window(1) });
     let rent = sandbox.ok(&format!("{RENT} 990"));
     assert_eq!(rent["earlier"], false);
     assert_eq!(shell(&sandbox, "ls bank"), "account.json\nkeys\n");
@@ -70,7 +69,7 @@ fn a_node_that_has_pruned_everything_proves_each_first_outcome_to_a_wallet_of_ba
 
 #[test]
 fn a_node_can_hide_an_entry_of_the_log_at_no_cost_to_the_payer_and_can_change_none() {
-    let (sandbox, net) = with_bank(&at_version(5, quick(1)));
+    let (sandbox, net) = with_bank(&quick(1));
     write_payments(&sandbox, 3);
     sandbox.ok("pay day.csv --from bank");
     let pruned = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
@@ -96,7 +95,7 @@ fn a_node_can_hide_an_entry_of_the_log_at_no_cost_to_the_payer_and_can_change_no
 
 #[test]
 fn a_memo_is_part_of_its_payment_and_stays_text_wherever_it_shows() {
-    let (sandbox, _net) = with_bank(&at_version(5, quick(1)));
+    let (sandbox, _net) = with_bank(&quick(1));
     let pay = "transfer --from test:0 --to bank --amount 5 --reference bill --memo";
     let paid = sandbox.ok(&format!("{pay} =1+1 --receipt proof"));
     sandbox.fails("conflict", &format!("{pay} other"));
@@ -115,24 +114,8 @@ fn a_memo_is_part_of_its_payment_and_stays_text_wherever_it_shows() {
 }
 
 #[test]
-fn nothing_of_version_5_is_signed_before_it_is_in_force() {
-    let (sandbox, net) = with_bank(&at_version(4, quick(1)));
-    let relay = Relay::new(api(&net, 0), "/v1/transfers", Fault::Swallow);
-    sandbox.ok("account new till --dated");
-    for command in [
-        "transfer --from bank --to test:1 --amount 1 --again --memo text",
-        "payment draft --from bank --to test:1 --amount 1 --again --memo text --out draft",
-        "account open till --from bank --amount 1",
-    ] {
-        let refusal = sandbox.fails("bad_input", &format!("{command} --node {}", relay.url));
-        assert!(refusal.ends_with("version 5, which is not in force"), "{refusal}");
-    }
-    assert!(relay.requests("/v1/transfers").is_empty());
-}
-
-#[test]
 fn an_entry_of_the_log_is_a_receipt_file_once_the_block_is_pruned() {
-    let (sandbox, net) = with_bank(&at_version(5, quick(1)));
+    let (sandbox, net) = with_bank(&quick(1));
     let (rent, dear) = (format!("{RENT} 7 --memo March"), RENT.replace("rent", "dear") + " 5000");
     let first = sandbox.ok(&rent);
     sandbox.run(&dear);
@@ -172,8 +155,7 @@ fn an_entry_of_the_log_is_a_receipt_file_once_the_block_is_pruned() {
 
 #[test]
 fn the_log_shows_a_payment_under_a_former_spelling_where_no_statement_does() {
-    let (sandbox, net) = with_bank(&at_version(4, quick(1)));
-    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 5"));
+    let (sandbox, net) = with_bank(&quick(1));
     let first = super::pay_quoted(&sandbox, "rent");
     let gone = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
     for again in [format!("{RENT} 1"), format!("{GET} rent")] {
@@ -185,8 +167,7 @@ fn the_log_shows_a_payment_under_a_former_spelling_where_no_statement_does() {
 
 #[test]
 fn one_node_cannot_hide_a_former_spelling_though_it_answers_first() {
-    let (sandbox, net) = with_bank(&at_version(4, quick(1)));
-    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 5"));
+    let (sandbox, net) = with_bank(&quick(1));
     let first = super::pay_quoted(&sandbox, "rent");
     let liar = Relay::new(api(&net, 0), crate::relay::LOG, Fault::empty_log());
     let far = Relay::new(api(&net, 0), "/v1/accounts", Fault::Thin);
@@ -204,7 +185,7 @@ fn a_network_that_began_at_version_5_is_asked_for_former_spellings_too() {
 #[test]
 #[should_panic(expected = "it is paid again")]
 fn known_limit_a_liar_beside_a_silent_node_does_not_hide_what_was_paid_in_quotes() {
-    let (sandbox, net) = with_bank(&at_version(5, quick(1)));
+    let (sandbox, net) = with_bank(&quick(1));
     super::pay_quoted(&sandbox, "rent");
     let [liar, silent] =
         [Fault::empty_log(), Fault::Hang].map(|it| Relay::new(api(&net, 0), LOG, it));

@@ -15,6 +15,7 @@ mod lasting;
 mod many_receivers;
 mod member;
 mod old_records;
+mod old_versions;
 mod open_drafts;
 mod outputs;
 mod pipes;
@@ -43,7 +44,15 @@ use crate::support::{Sandbox, quick, until};
 
 /// A network on which the wallet `bank` has 1,000.
 pub fn with_bank(init: &Init) -> (Sandbox, Localnet) {
-    let sandbox = Sandbox::new();
+    open_bank(Sandbox::new(), init)
+}
+
+/// The same, with release 0.4.1 for its nodes and commands until [`Sandbox::upgrade`].
+pub fn with_old_bank(init: &Init) -> (Sandbox, Localnet) {
+    open_bank(Sandbox::of_release(), init)
+}
+
+fn open_bank(sandbox: Sandbox, init: &Init) -> (Sandbox, Localnet) {
     let net = sandbox.network(init);
     sandbox.ok("account new bank --suite classical");
     sandbox.ok("account open bank --from test:0 --amount 1000");

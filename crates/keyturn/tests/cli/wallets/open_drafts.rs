@@ -6,7 +6,7 @@ use super::{balance, edit_draft, with_bank};
 use crate::operators::api;
 use crate::paying::{short_window, write_payments};
 use crate::relay::{Fault, HISTORY, Relay};
-use crate::support::{Sandbox, at_version, quick, wait_blocks};
+use crate::support::{Sandbox, quick, wait_blocks};
 
 fn sign(sandbox: &Sandbox, file: &str, wallet: &str) -> serde_json::Value {
     sandbox.ok(&format!("payment sign {file} --from {wallet} --offline --out {file}"))
@@ -14,7 +14,7 @@ fn sign(sandbox: &Sandbox, file: &str, wallet: &str) -> serde_json::Value {
 
 #[test]
 fn several_drafts_are_open_at_once_with_no_history_and_pay_each_row_once() {
-    let (sandbox, net) = with_bank(&at_version(5, short_window(1)));
+    let (sandbox, net) = with_bank(&short_window(1));
     let pruned = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
     let ok = |command: &str| sandbox.ok(&format!("{command} --node {}", pruned.url));
     ok("transfer --from bank --to test:1 --amount 1 --again");
@@ -37,7 +37,7 @@ fn several_drafts_are_open_at_once_with_no_history_and_pay_each_row_once() {
 #[test]
 fn holders_withdraw_a_signed_draft_and_are_told_if_it_came_first() {
     let sandbox = Sandbox::new();
-    let _net = sandbox.network(&at_version(5, quick(1)));
+    let _net = sandbox.network(&quick(1));
     let holders = ["ann", "bob"];
     holders.iter().for_each(|it| _ = sandbox.ok(&format!("account new {it} --suite classical")));
     sandbox.ok("account new bank --threshold 2 --holder ann bob");

@@ -29,28 +29,32 @@ fn signed_rows_are_in_doubt_when_a_submission_stops() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_repeat_keeps_the_results_that_nodes_have_pruned() {
     submit_before_and_after_pruning(|_| {}, "true");
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn results_that_name_no_network_are_kept_where_their_blocks_have_their_times() {
     submit_before_and_after_pruning(|_| {}, AS_RELEASE_0_4_0);
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_repeat_keeps_the_pruned_results_of_rows_that_another_order_paid() {
     submit_before_and_after_pruning(|sandbox| _ = sandbox.ok("pay day.csv --from bank"), "true");
 }
 
 fn submit_before_and_after_pruning(once_signed: impl Fn(&Sandbox), edit: &str) {
-    let (sandbox, net) = with_bank(&version_4(quick(1)));
+    let (sandbox, net) = crate::wallets::with_old_bank(&version_4(quick(1)));
     sign_two_rows(&sandbox, "--valid-hours 1");
     once_signed(&sandbox);
     let submit = "payment submit draft --results out.csv";
     sandbox.ok(submit);
     let first = shell(&sandbox, "cat out.csv").replace(",false,", ",true,");
     sandbox.ok("transfer --from bank --to test:2 --amount 1 --again");
+    let net = sandbox.upgrade(&net);
     shell(&sandbox, edit);
     let no_lists = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
     let gone = Relay::new(&no_lists.url, "/v1/transfers", Fault::Refuse(ErrorCode::Pruned));

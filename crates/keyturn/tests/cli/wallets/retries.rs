@@ -1,7 +1,7 @@
 //! A reference is signed only after all the account's orders were searched.
 
 use keyturn::commands::block_on;
-use keyturn::localnet::Init;
+use keyturn::localnet::{Init, Localnet};
 use keyturn_api::{ErrorCode, paths};
 use keyturn_chain::{Action, Amount, Height, Order, Reference};
 use keyturn_client::{Client, Paid, PayOptions, Payment, Search, Teller, Together, Wallet};
@@ -11,17 +11,19 @@ use super::{balance, edit_draft, shell, with_bank};
 use crate::operators::api;
 use crate::paying::short_window;
 use crate::relay::{Fault, HISTORY, Relay};
-use crate::support::{before_and_from_version_4, height, quick, until, wait_blocks};
+use crate::support::{Sandbox, before_and_from_version_4, height, quick, until, wait_blocks};
 
 const PAY: &str = "transfer --from bank --to test:1 --amount 1 --reference";
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_copy_of_the_wallet_or_a_draft_skips_no_pruned_block() {
     for init in before_and_from_version_4(short_window(1)) {
-        let (sandbox, net) = with_bank(&init);
+        let (sandbox, net) = crate::wallets::with_old_bank(&init);
         shell(&sandbox, "cp -a bank copy");
         sandbox.ok(&format!("{PAY} rent"));
         wait_blocks(&net, 0, 45);
+        let net = sandbox.upgrade(&net);
 
         let since = height(&net, 0);
         let pruned = Relay::new(api(&net, 0), HISTORY, Fault::PrunedBelow(since));
@@ -61,18 +63,23 @@ fn no_call_of_the_library_pays_a_reference_twice() {
 
 #[test]
 fn the_chain_refuses_a_reference_that_a_program_signs_again_after_the_window() {
-    sign_again_after_the_window(&crate::support::at_version(5, short_window(1)));
+    sign_again_after_the_window(with_bank(&short_window(1)), |_, _| ());
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 #[should_panic(expected = "the chain takes it again")]
 fn known_limit_before_version_5_the_chain_refuses_a_reference_that_is_signed_again_late() {
-    let protocol_version = Some(ProtocolVersion::V4);
-    sign_again_after_the_window(&Init { protocol_version, ..short_window(1) });
+    let init = Init { protocol_version: Some(ProtocolVersion::V4), ..short_window(1) };
+    sign_again_after_the_window(super::with_old_bank(&init), |sandbox, net| {
+        _ = sandbox.upgrade(net)
+    });
 }
 
-fn sign_again_after_the_window(init: &Init) {
-    let (sandbox, net) = with_bank(init);
+fn sign_again_after_the_window(
+    (sandbox, net): (Sandbox, Localnet),
+    meanwhile: fn(&Sandbox, &Localnet),
+) {
     let wallet = Wallet::open(&sandbox.path("bank")).unwrap();
     let sign_and_submit = async || {
         let client = Client::start(sandbox.light(&net));
@@ -84,15 +91,19 @@ fn sign_again_after_the_window(init: &Init) {
         Ok(client.submit(order.sign(&light.network(), &signer), None).answer().await)
     };
     let first = block_on(sign_and_submit()).unwrap();
+    meanwhile(&sandbox, &net);
     wait_blocks(&net, 0, 45);
     assert!(block_on(sign_and_submit()).unwrap() == first, "the chain takes it again");
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_wallet_whose_orders_are_gone_repeats_none_and_can_still_move_its_money() {
-    let (sandbox, net) = with_bank(&crate::support::at_version(4, short_window(1)));
+    let (sandbox, net) =
+        crate::wallets::with_old_bank(&crate::support::at_version(4, short_window(1)));
     sandbox.ok(&format!("{PAY} rent"));
     wait_blocks(&net, 0, 45);
+    let net = sandbox.upgrade(&net);
 
     shell(&sandbox, "rm -r bank/sent");
     let gone = Relay::new(api(&net, 0), HISTORY, Fault::PrunedBelow(height(&net, 0)));
@@ -122,17 +133,15 @@ fn a_transfer_with_no_reference_names_the_one_to_retry_with_whatever_stops_it() 
 
 #[test]
 fn a_paid_draft_is_found_whatever_its_unsigned_height_says() {
-    for init in before_and_from_version_4(Init { window_blocks: Some(200), ..short_window(1) }) {
-        let (sandbox, net) = with_bank(&init);
-        sandbox.ok("payment draft --from bank --to test:1 --amount 1 --reference rent --out draft");
-        sandbox.ok("payment sign draft --from bank --out draft");
-        assert_eq!(sandbox.ok("payment submit draft")["settled"], 1);
+    let (sandbox, net) = with_bank(&Init { window_blocks: Some(200), ..short_window(1) });
+    sandbox.ok("payment draft --from bank --to test:1 --amount 1 --reference rent --out draft");
+    sandbox.ok("payment sign draft --from bank --out draft");
+    assert_eq!(sandbox.ok("payment submit draft")["settled"], 1);
 
-        let draft = edit_draft(&sandbox, |it| it["unpaid_through"] = it["last_valid"].clone());
-        until("it has expired", || Some(height(&net, 0)) > draft["last_valid"].as_u64());
-        sandbox.forget_anchors();
-        assert_eq!(sandbox.ok("payment submit draft")["earlier"], 1);
-    }
+    let draft = edit_draft(&sandbox, |it| it["unpaid_through"] = it["last_valid"].clone());
+    until("it has expired", || Some(height(&net, 0)) > draft["last_valid"].as_u64());
+    sandbox.forget_anchors();
+    assert_eq!(sandbox.ok("payment submit draft")["earlier"], 1);
 }
 
 #[test]
@@ -150,17 +159,16 @@ fn a_transfer_whose_report_found_no_reader_is_not_repeated() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_late_signer_is_told_the_reference_that_a_paid_draft_had_drawn() {
     for init in before_and_from_version_4(Init { window_blocks: Some(200), ..short_window(1) }) {
-        let (sandbox, net) = with_bank(&init);
+        let (sandbox, net) = crate::wallets::with_old_bank(&init);
         let draft = "payment draft --from bank --to test:1 --amount 1 --out draft";
-        let made = sandbox.ok(&format!("{draft} --again"));
+        sandbox.ok(&format!("{draft} --again"));
         sandbox.ok("payment sign draft --from bank --out signed");
         sandbox.ok("payment submit signed");
-        let is_long = made["long"] == true;
-        until("it is over", || is_long || Some(height(&net, 0)) > made["last_valid"].as_u64());
-        let code = if is_long { "voided" } else { "expired" };
-        let advice = sandbox.fails(code, "payment sign draft --from bank --out late");
+        sandbox.upgrade(&net);
+        let advice = sandbox.fails("voided", "payment sign draft --from bank --out late");
         let (_, reference) = advice.split_once("only with --reference ").expect(&advice);
         assert_eq!(sandbox.ok(&format!("{draft} --reference {reference}"))["earlier"], 1);
     }

@@ -13,7 +13,6 @@ use keyturn_client::{
 use tokio::runtime::Builder;
 
 use super::{balance, with_bank};
-use crate::operators::{activation, pass};
 use crate::paying::short_window;
 use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, quick, version_4, wait_blocks};
@@ -99,14 +98,19 @@ fn concurrent_calls_of_a_teller_share_their_requests() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_teller_goes_on_through_the_raise_both_migrations_a_rekey_and_the_death_of_a_node() {
-    let (sandbox, net) = with_bank(&version_4(quick(4)));
+    let (sandbox, net) = crate::wallets::with_old_bank(&version_4(quick(4)));
     let (shop, runtime) = (shop(&sandbox), tokio::runtime::Runtime::new().unwrap());
     super::pay_quoted(&sandbox, "rent");
+    for number in 0..10 {
+        let reference = payment(shop, number, 1).reference();
+        sandbox.ok(&format!("transfer --from bank --to test:1 --amount 1 --reference {reference}"));
+    }
     let teller = runtime.block_on(teller(&sandbox, &net, "bank"));
-    let steps: [&dyn Fn(); 6] = [
+    let net = sandbox.upgrade(&net);
+    let steps: [&dyn Fn(); 5] = [
         &|| (),
-        &|| _ = activation(&sandbox, &net, &pass(&sandbox, 0..4, "--protocol-version 5")),
         &|| _ = sandbox.ok("localnet migrate --dir net --suite hybrid"),
         &|| _ = sandbox.ok("account rekey bank --without-backup --suite lattice"),
         &|| _ = sandbox.ok("localnet migrate --dir net --suite lattice"),
@@ -118,7 +122,7 @@ fn a_teller_goes_on_through_the_raise_both_migrations_a_rekey_and_the_death_of_a
         let own = (0..400)
             .map(|it| pay_one(&teller, payment(teller.account(), (number + 1) * 400 + it, 1)));
         assert!(runtime.block_on(join_all(own)).iter().all(is_settled_now), "{number}");
-        let so_far = (0..10 * (number + 1)).map(|it| pay_one(&teller, payment(shop, it, 1)));
+        let so_far = (0..10 * (number + 2)).map(|it| pay_one(&teller, payment(shop, it, 1)));
         let answers = runtime.block_on(join_all(so_far));
         let (old, new) = answers.split_at(answers.len() - 10);
         assert!(old.iter().all(|it| matches!(it, Ok(Paid::Before(_)))), "{number}: {old:?}");
@@ -133,8 +137,9 @@ fn a_teller_goes_on_through_the_raise_both_migrations_a_rekey_and_the_death_of_a
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_teller_that_has_not_heard_of_the_raise_still_pays_with_a_memo() {
-    let (sandbox, net) = with_bank(&version_4(quick(1)));
+    let (sandbox, net) = crate::wallets::with_old_bank(&version_4(quick(1)));
     let (shop, runtime) = (shop(&sandbox), Builder::new_current_thread().enable_all().build());
     // This runtime's tasks stand still between its calls, so the tellers hear nothing meanwhile.
     let runtime = runtime.unwrap();
@@ -144,7 +149,8 @@ fn a_teller_that_has_not_heard_of_the_raise_still_pays_with_a_memo() {
         let open = async { Teller::open(&Client::start(light_of(&net, &relay)), wallet).await };
         runtime.block_on(open).unwrap()
     });
-    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 5"));
+    sandbox.raise(&net, 6);
+    sandbox.upgrade_commands();
     let [first, second, third] = [0, 1, 2].map(|number| {
         let mut payment = payment(shop, number, 1);
         payment.details.memo = Memo::new(b"invoice 7").unwrap();
@@ -229,16 +235,19 @@ fn a_refusal_of_one_payment_is_not_given_to_the_others_of_its_bulk() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_payment_under_a_quoted_reference_does_not_pass_for_the_bare_one() {
     // No release that took quotes runs on a network that begins with a later version.
     let protocol_version = Some(keyturn_crypto::ProtocolVersion::V5);
-    let (sandbox, net) = with_bank(&keyturn::localnet::Init { protocol_version, ..quick(1) });
+    let (sandbox, net) =
+        crate::wallets::with_old_bank(&keyturn::localnet::Init { protocol_version, ..quick(1) });
     let pay = |reference: &str, amount| {
         let options = format!("--reference {reference} --amount {amount}");
         sandbox.ok(&format!("transfer --from bank --to test:1 {options}"))["id"].take()
     };
     let (bare, _, tax) =
         (pay("rent", 1), pay(&super::quoted("rent"), 2), pay(&super::quoted("tax"), 3));
+    let net = sandbox.upgrade(&net);
     assert_eq!(pay("rent", 1), bare);
     assert_eq!(sandbox.ok("receipt get --from bank --reference rent")["id"], bare);
     let bank = Wallet::open(&sandbox.path("bank")).unwrap().id;

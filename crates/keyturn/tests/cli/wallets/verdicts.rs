@@ -4,13 +4,9 @@ use std::sync::{Arc, OnceLock};
 
 use keyturn::localnet::Localnet;
 use keyturn_api::{ErrorCode, paths};
-use keyturn_chain::{Action, Amount, Life, Order, Outcome, SentOrder};
-use keyturn_client::ReferenceText;
-use keyturn_crypto::Hash;
 use parking_lot::Mutex;
-use serde_json::{Value, from_value, json};
+use serde_json::{Value, json};
 
-use super::signing::sign_unchecked;
 use super::{balance, edit_draft, shell, with_bank};
 use crate::operators::api;
 use crate::paying::write_payments;
@@ -18,45 +14,6 @@ use crate::relay::{Fault, HISTORY, Relay};
 use crate::support::{Sandbox, quick};
 
 const DRAFT: &str = "payment draft --from bank --to test:1 --amount 1 --out draft --reference";
-
-/// The account's sent hash once the one payment of the long `draft` has settled.
-fn hash_after(draft: &Value) -> Hash {
-    let (line, after) = (&draft["payments"][0], from_value(draft["after"].clone()).unwrap());
-    let text: ReferenceText = line["reference"].as_str().unwrap().parse().unwrap();
-    let order = Order {
-        sender: from_value(draft["sender"].clone()).unwrap(),
-        reference: text.reference(),
-        last_valid: from_value(draft["last_valid"].clone()).unwrap(),
-        life: Life::After(Arc::new(after)),
-        details: Default::default(),
-        action: Action::Pay {
-            receiver: from_value(line["to"].clone()).unwrap(),
-            amount: Amount(1),
-        },
-    };
-    SentOrder { transfer: order.id(), reference: order.reference, outcome: Outcome::Settled }
-        .hash_after(&after)
-}
-
-/// This is what a node that lags shows: a state from before the draft's `after`.
-#[test]
-fn a_draft_that_follows_an_order_which_the_nodes_lack_is_not_called_void() {
-    let (sandbox, _net) = with_bank(&crate::support::version_4(quick(1)));
-    sandbox.ok(&format!("{DRAFT} first --valid-hours 1"));
-    sandbox.ok("payment sign draft --from bank --out first");
-    edit_draft(&sandbox, |it| {
-        it["after"] = json!(hash_after(it));
-        it["payments"][0]["reference"] = json!("second");
-        it.as_object_mut().unwrap().remove("history");
-    });
-    sign_unchecked(&sandbox, "bank");
-    shell(&sandbox, "mv signed second");
-    let (_, report) = sandbox.run("payment submit second");
-    assert_eq!(report["unpaid"][0]["outcome"], "unknown", "{report}");
-    sandbox.fails("undecided", "payment sign draft --from bank --out signed");
-    sandbox.ok("payment submit first");
-    assert_eq!(super::settled_now(&sandbox.ok("payment submit second")), 1);
-}
 
 #[test]
 fn a_nodes_refusal_leaves_a_row_in_doubt() {
@@ -156,11 +113,13 @@ fn of_runs_on_one_machine_that_pay_one_file_at_once_all_but_one_call_it_earlier(
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_draft_that_may_have_been_paid_in_a_pruned_block_is_not_called_unpaid() {
-    let (sandbox, net) = with_bank(&crate::support::version_4(quick(1)));
+    let (sandbox, net) = crate::wallets::with_old_bank(&crate::support::version_4(quick(1)));
     sandbox.ok("payment draft --from bank --to test:1 --amount 900 --reference rent --out draft");
     sandbox.ok("payment sign draft --from bank --out signed");
     sandbox.ok("payment submit signed --results out.csv");
+    let net = sandbox.upgrade(&net);
     sandbox.forget_anchors();
     let gone = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
     sandbox
@@ -170,7 +129,7 @@ fn a_draft_that_may_have_been_paid_in_a_pruned_block_is_not_called_unpaid() {
 
 #[test]
 fn an_offline_signer_does_not_call_a_paid_draft_unpaid() {
-    let (sandbox, _net) = with_bank(&crate::support::at_version(5, quick(1)));
+    let (sandbox, _net) = with_bank(&quick(1));
     sandbox.ok(&format!("{DRAFT} rent"));
     sandbox.ok("payment sign draft --from bank --out signed");
     sandbox.ok("payment submit signed");
@@ -195,11 +154,13 @@ fn of_two_drafts_that_share_a_row_and_are_submitted_at_once_only_one_has_paid_it
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_pruned_long_draft_is_not_paid_now_on_another_machine() {
-    let (sandbox, net) = with_bank(&crate::support::version_4(quick(1)));
+    let (sandbox, net) = crate::wallets::with_old_bank(&crate::support::version_4(quick(1)));
     sandbox.ok("payment draft --from bank --to test:1 --amount 1 --reference rent --valid-hours 1 --out draft");
     sandbox.ok("payment sign draft --from bank --out draft");
     sandbox.ok("payment submit draft");
+    let net = sandbox.upgrade(&net);
     sandbox.forget_anchors();
     let gone = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
     let gone = Relay::new(&gone.url, "/v1/transfers", Fault::Refuse(ErrorCode::OutOfTurn));
@@ -208,8 +169,9 @@ fn a_pruned_long_draft_is_not_paid_now_on_another_machine() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_short_draft_whose_blocks_are_pruned_is_not_sent_without_end() {
-    let (sandbox, net) = with_bank(&keyturn::localnet::Init {
+    let (sandbox, net) = crate::wallets::with_old_bank(&keyturn::localnet::Init {
         window_blocks: Some(40),
         ..crate::support::version_4(quick(1))
     });
@@ -217,26 +179,13 @@ fn a_short_draft_whose_blocks_are_pruned_is_not_sent_without_end() {
     sandbox.ok("payment sign draft --from bank --out signed");
     crate::support::wait_blocks(&net, 0, 42);
     sandbox.ok("transfer --from bank --to test:1 --amount 1 --again");
+    let net = sandbox.upgrade(&net);
     sandbox.forget_anchors();
     let gone =
         Relay::new(api(&net, 0), "statement|/sent|/v1/transfers", Fault::Refuse(ErrorCode::Pruned));
     let said =
         sandbox.fails("pruned", &format!("payment submit signed --timeout 60 --node {}", gone.url));
     assert!(!said.contains("same command"), "{said}");
-}
-
-#[test]
-fn a_signer_names_the_drawn_reference_of_a_draft_that_may_be_paid_and_pruned() {
-    let (sandbox, net) = with_bank(&crate::support::version_4(quick(1)));
-    sandbox.ok("payment draft --from bank --to test:1 --amount 1 --again --out draft");
-    sandbox.ok("payment sign draft --from bank --out signed");
-    sandbox.ok("payment submit signed");
-    sandbox.forget_anchors();
-    let gone = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
-    let sign = format!("payment sign draft --from bank --out late --node {}", gone.url);
-    let (said, draft) = (sandbox.fails("undecided", &sign), edit_draft(&sandbox, |_| ()));
-    let reference = draft["payments"][0]["reference"].as_str().unwrap();
-    assert!(said.ends_with(&format!("--reference {reference}")), "{said}");
 }
 
 #[test]
