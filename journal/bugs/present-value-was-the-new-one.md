@@ -8,4 +8,4 @@
 
 **Test.** `the_present_value_is_never_the_proposed_one`.
 
-**What is left.** The same tester saw that those who declined are no longer named once the change is postponed. Their answers go with the candidate, and keeping them would change the state's bytes. Since 0.5.0 each running node notes the declines in the blocks that it commits, and the page names them. A node that has restarted since cannot.
+**What is left.** The same tester saw that those who declined are no longer named once the change is postponed. Their answers go with the candidate, and keeping them would change the state's bytes. Since 0.5.0 each node notes the declines in the blocks that it commits, in a file of its home, and the page names them.

@@ -86,6 +86,10 @@ fn key_files_that_go_after_the_cut_off_postpone_the_switch_until_they_are_put_ba
         "{show}"
     );
     wait_blocks(&net, 0, 5);
+    net.kill(&[0]).unwrap();
+    net.start(&[0]).unwrap();
+    wait_blocks(&net, 0, 1);
+    until("it still names them", || get(&net, 0, "/v1/schedule")["declined"] == json!([2, 3]));
     assert_eq!(get(&net, 0, "/v1/status")["suite"], "ed25519");
 
     places.iter().for_each(|[key, aside]| fs::rename(aside, key).unwrap());

@@ -1,6 +1,7 @@
 //! Carries blocks and the replica's events to admission, the streams and the metrics.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -53,6 +54,8 @@ pub async fn follow(app: &App) {
     view.mark_changed();
     let kept = app.handle.home.equivocations(&app.network).into_iter();
     app.seen.lock().equivocations.extend(kept.map(|proof| (proof.validator, proof)));
+    let declines = app.handle.home.dir().join(format!("{}.declines", app.network));
+    app.seen.lock().declines = Declines::load(&declines);
     let mut milestones = Milestones::default();
     // This is also how soon peers hear of a disk that hangs.
     let mut clock = tokio::time::interval(TICK);
@@ -63,7 +66,7 @@ pub async fn follow(app: &App) {
             event = events.recv() => event.into_iter().for_each(|event| note(app, event)),
             block = blocks.recv() => if let Ok(block) = block {
                 commit(app, block.clone());
-                app.seen.lock().declines.note(&block, app.handle.genesis.epochs());
+                note_declines(app, &block, &declines);
                 milestones.note(&block, &app.handle.genesis, &app.reader);
                 note_keys(app);
                 note_new_seats(app);
@@ -136,4 +139,11 @@ fn commit(app: &App, block: Arc<Committed>) {
     app.reader.push(block.clone());
     app.admission.commit(&block);
     app.reader.announce();
+}
+
+fn note_declines(app: &App, block: &Committed, file: &Path) {
+    if app.seen.lock().declines.note(block, app.handle.genesis.epochs()) {
+        let (declines, file) = (app.seen.lock().declines.clone(), file.to_owned());
+        tokio::task::spawn_blocking(move || declines.save(&file));
+    }
 }
