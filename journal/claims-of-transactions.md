@@ -60,7 +60,7 @@ A tester saw three more costs, in few runs. None has a test.
 
 A payment with no mark cannot be told from another with its reference, amount and bank, since the chain has nothing else of it. Those are all payments of 0.4.0 or of JSON, and those with a UETR up to version 5.
 A date does not help, since a bank may date a resend anew.
-A halted node does not say that such a payment has no mark, so its resend then gets 503 if it has no UETR. Going on without the answer would call another payment settled. Outside a halt it now gets 409. `known_limit_a_transaction_of_release_0_4_keeps_its_conflict_in_a_halt` shows the 503.
+A halted node does not say that such a payment has no mark, so the gateway asks its own index. The resend gets 409, or 503 if that index ends before the payment.
 
 Those payments have no claim either, so the command line and the libraries pay them again under the short spelling, as in 0.4.0. A claim at each resend would cover only those that are resent. `known_limit_a_transfer_meets_a_transaction_that_has_no_claim` shows it.
 

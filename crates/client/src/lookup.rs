@@ -99,12 +99,13 @@ impl Light {
     pub async fn has_received(
         &self,
         account: AccountId,
-        reference: Reference,
+        (reference, created): (Reference, Option<u64>),
         since: Height,
     ) -> Result<bool> {
         let (mut from, to) = (since, self.height());
         let mut known = None;
-        if let Some((mark, has)) = self.received_up_to(account, reference).await {
+        if let Some((mark, has)) = self.received_up_to(account, reference, created.is_some()).await
+        {
             if has {
                 return Ok(true);
             }

@@ -89,8 +89,7 @@ async fn outcome(app: &App, Name(text): &Name, which: Which) -> Answer<(Record, 
                  had an outcome under this reference from height {since} through {through}. An attempt \
                  that is under way can still get one"
             );
-            // Only the account's own payments are looked up by a creation time.
-            if created.is_none() && light.has_received(account, text.reference(), since).await? {
+            if light.has_received(account, (text.reference(), created), since).await? {
                 let other =
                     "A payment to this account has the reference, and /v1/incoming lists that";
                 return Err(Refusal::new(404, "incoming", format_args!("{proved}. {other}"))

@@ -127,11 +127,8 @@ fn fingerprints(kind: AccountKind, entries: &[Entry]) -> impl Iterator<Item = Fi
             let taken = is_taken.then(|| Fingerprint::of(entry.reference));
             [taken, Some(of_name(entry.reference, entry.details.created))]
         }
-        (AccountKind::Dated, false) => [None, None],
         (AccountKind::Lasting, true) => [Some(Fingerprint::of(entry.reference)), None],
-        (AccountKind::Lasting, false) => {
-            [is_received(entry).then(|| of_received(entry.reference)), None]
-        }
+        (_, false) => [is_received(entry).then(|| of_received(entry.reference)), None],
     };
     entries.iter().flat_map(of_entry).flatten()
 }
@@ -168,14 +165,37 @@ impl Light {
         self.open_index(sender.id(), sender.account.standing.kind())
     }
 
-    /// The mark of the lasting `account`'s index, and whether it has received under `reference` by then.
+    /// The mark of `account`'s index, and whether it has received under `reference` by then. A dated account's
+    /// index lacks what release 0.4.1 has read for it, so that serves only if its caller `is_dated`.
     pub(crate) async fn received_up_to(
         &self,
         account: AccountId,
         reference: Reference,
+        is_dated: bool,
     ) -> Option<(Bookmark, bool)> {
-        let (mark, found) = self.search_open_index(account, vec![of_received(reference)]).await?;
+        let index = self.built_index(account)?;
+        let index = (is_dated || index.shared.kind == AccountKind::Lasting).then_some(index)?;
+        let (mark, found) = index.search_as_it_is(vec![of_received(reference)]).await?;
         Some((mark, !found.is_empty()))
+    }
+
+    /// Drops each of `references` that this process's index of `account` shows to have had no lasting order
+    /// up to its height. It asks no node, so it also works in a halt.
+    pub async fn drop_unlogged(
+        &self,
+        account: AccountId,
+        references: &mut Vec<(Reference, Height)>,
+    ) {
+        let Some(index) = self.built_index(account) else { return };
+        let wanted = references.iter().map(|it| index.of_lasting(it.0)).collect();
+        if let Some((mark, found)) = index.search_as_it_is(wanted).await {
+            references.retain(|it| mark.through < it.1 || found.contains(&index.of_lasting(it.0)));
+        }
+    }
+
+    fn built_index(&self, account: AccountId) -> Option<UsedNames> {
+        let kind = self.open_names().0.lock().get(&account)?.kind;
+        Some(self.open_index(account, kind)).filter(UsedNames::is_built)
     }
 
     /// `None` unless this process has built an index of the lasting `account`. It reads no block.
@@ -184,13 +204,9 @@ impl Light {
         account: AccountId,
         wanted: Vec<Fingerprint>,
     ) -> Option<(Bookmark, HashSet<Fingerprint>)> {
-        let kind = self.open_names().0.lock().get(&account)?.kind;
-        let index = (kind == AccountKind::Lasting).then(|| self.open_index(account, kind));
-        index
-            .filter(UsedNames::is_built)?
-            .search(wanted, Currency::Through(Height::GENESIS))
-            .await
-            .ok()
+        let index =
+            self.built_index(account).filter(|it| it.shared.kind == AccountKind::Lasting)?;
+        index.search_as_it_is(wanted).await
     }
 
     fn open_index(&self, account: AccountId, kind: AccountKind) -> UsedNames {
@@ -247,13 +263,25 @@ impl UsedNames {
         if !self.is_built() {
             return Ok(None);
         }
-        let print = |&reference: &Reference| match self.shared.kind {
-            AccountKind::Dated => of_name(reference, None),
-            AccountKind::Lasting => Fingerprint::of(reference),
-        };
+        let print = |&reference: &Reference| self.of_lasting(reference);
         let (_, found) = self.search(references.iter().map(print).collect(), currency).await?;
         let is_found = |it: &&Reference| !found.is_empty() && found.contains(&print(it));
         Ok(Some(references.iter().filter(is_found).copied().collect()))
+    }
+
+    fn of_lasting(&self, reference: Reference) -> Fingerprint {
+        match self.shared.kind {
+            AccountKind::Dated => of_name(reference, None),
+            AccountKind::Lasting => Fingerprint::of(reference),
+        }
+    }
+
+    /// It reads no block.
+    async fn search_as_it_is(
+        &self,
+        wanted: Vec<Fingerprint>,
+    ) -> Option<(Bookmark, HashSet<Fingerprint>)> {
+        self.search(wanted, Currency::Through(Height::GENESIS)).await.ok()
     }
 
     /// Its mark, and those of `wanted` that it has. Searches that wait together share one reading.

@@ -190,8 +190,10 @@ impl App {
             Some((it.marking_for(account, proved(first))?.clone(), first))
         };
         let markings = Vec::from_iter(plan.iter().zip(outcomes).map(marking));
-        let logged =
-            self.logged(markings.iter().flatten().map(|it| it.0.reference).collect()).await?;
+        let mut open = markings.iter().flatten().map(|it| (it.0.reference, it.1.height)).collect();
+        // A halted node does not deny an entry.
+        Box::pin(self.light().drop_unlogged(account, &mut open)).await;
+        let logged = self.logged(open.into_iter().map(|it| it.0).collect()).await?;
         let is_marked = |(own, paid): (Claim, Record)| {
             logged
                 .get(&own.reference)

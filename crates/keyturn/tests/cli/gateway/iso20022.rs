@@ -816,8 +816,7 @@ fn a_dated_transfer_under_the_short_bic_of_an_old_transaction_is_refused() {
 
 #[test]
 #[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
-#[should_panic(expected = "it gets 503")]
-fn known_limit_a_transaction_of_release_0_4_keeps_its_conflict_in_a_halt() {
+fn a_transaction_of_release_0_4_keeps_its_conflict_in_a_halt() {
     let protocol_version = Some(keyturn_crypto::ProtocolVersion::V5);
     let (sandbox, net) = crate::wallets::with_old_bank(&Init { protocol_version, ..quick(2) });
     let net = sandbox.upgrade(&net);
@@ -831,6 +830,5 @@ fn known_limit_a_transaction_of_release_0_4_keeps_its_conflict_in_a_halt() {
     until("the halt shows", || gateway.get("/readyz").0 == 503);
     assert_eq!(statuses(&gateway, &marked), "ACSC");
     let resend = post(&gateway, &by_txid());
-    assert_ne!(resend.0, 503, "it gets 503: {}", resend.1);
     assert_eq!(refused(409, "conflict", resend)["first"]["outcome"], "settled");
 }
