@@ -45,6 +45,7 @@ Its first 200 seeds found two bugs that the tests with real processes had passed
 - [A dated retry could outlive the chain's hold](bugs/dated-retry-outlives-the-hold.md), and pay twice.
 - A dated text below the floor was called too old, which advises a new payment, though the transaction that it names was paid.
 
-PLANTED
+Twelve [planted bugs](../docs/testing.md#planted-bugs) each drop one check or proof, most of them as an earlier release did. It finds each within its 200 seeds, which take a few seconds.
+At first it missed an order that outlives its deadline, since it judged only what a run reported. It now judges every order that has left.
 
 It does not cover the shell, whose answers it models, or Python, which keeps its own code. Two runs that draw the same last valid height can both call a payment their own, and the judge allows that.

@@ -8,4 +8,4 @@
 
 **Cost.** On a network that began before version 3, one more pass over the record for each such search. If another program has paid meanwhile, each row's 1,000 hashes are made again. Neither was timed.
 
-**Test.** `a_row_that_release_0_1_pays_from_a_column_after_the_forecast_is_not_paid_again`.
+**Test.** It went when the client stopped paying before protocol version 6, since release 0.1 cannot pay beside it.

@@ -6,6 +6,6 @@
 
 **Fix.** It takes the missing orders from the statement, as the command line does. Only a page beyond those of earlier attempts is progress.
 
-**Tests.** `test_a_draft_gets_its_history_from_the_archive` and `test_reading_the_same_statement_again_does_not_put_off_the_timeout`.
+**Tests.** `test_earlier_orders_are_read_from_the_archive` and `test_a_false_start_of_version_4_does_not_make_the_search_go_round`.
 
 Another tester stopped a joint `open` after 70 s, with two of three nodes down. That was no hang: the check ends at `timeout_s`, which is 120 by default. `test_the_check_of_a_new_holder_ends_with_two_of_three_nodes_down` shows it.

@@ -328,10 +328,7 @@ def test_earlier_orders_are_read_from_the_archive(network, old, shop):
         assert later.pay(old("late"), shop, 1, "INV-1").height == first
 
 
-def test_reading_the_same_statement_again_does_not_put_off_the_timeout(network, old, shop):
+def test_a_false_start_of_version_4_does_not_make_the_search_go_round(network, old, shop):
     urls, liar = [*network.urls, DOWN[0]], Archived(network.late[0]["height"] + 1, lies=True)
-    with (
-        Client(network.genesis, urls, transport=liar, timeout_s=10, remember=False) as later,
-        pytest.raises(Timeout),
-    ):
-        later.pay(old("late"), shop, 1, "INV-3")
+    with Client(network.genesis, urls, transport=liar, remember=False) as later:
+        assert later.pay(old("late"), shop, 1, "INV-1").earlier

@@ -182,7 +182,7 @@ class Search:
                 match shown.get(reference):
                     case (VerifiedReceipt() as first) | Conflict(first=first):
                         if reference == name.reference or not is_claim(account.id, first):
-                            return [*earlier, first]
+                            return [*earlier, _with_receipt(queries, first)]
         first_height = since if is_late else account.log_since or account.height + 1
         return [*earlier, *among(Uses(map(use_in, own_entries(queries, account, first_height))))]
 
@@ -273,3 +273,13 @@ class Search:
 
 def _without(intents: Sequence[Intent], results: Mapping[bytes, Result]) -> list[Intent]:
     return [intent for intent in intents if intent.reference not in results]
+
+
+def _with_receipt(
+    queries: Queries, first: VerifiedReceipt | LogEntry
+) -> VerifiedReceipt | LogEntry:
+    """One node has withheld the receipt of a log entry. Another may give it."""
+    if isinstance(first, LogEntry):
+        with suppress(NodeError):
+            return queries.receipt(first.transfer)
+    return first

@@ -176,16 +176,18 @@ fn a_file_of_results_keeps_what_finds_a_padded_reference() {
 /// On a network that release 0.1 can use, pays 1 to `test:1` as its Python client did for each text.
 fn with_payments_of_release_0_1(texts: &[String]) -> Sandbox {
     let protocol_version = Some(keyturn_crypto::ProtocolVersion(1));
-    let (sandbox, _) = with_bank(&keyturn::localnet::Init { protocol_version, ..quick(1) });
+    let (sandbox, net) =
+        super::with_old_bank(&keyturn::localnet::Init { protocol_version, ..quick(1) });
     for text in texts {
         let hash = keyturn_crypto::Hash::raw(text.as_bytes());
         sandbox.ok(&format!("transfer --from bank --to test:1 --amount 1 --reference {hash:.32}"));
     }
+    sandbox.upgrade(&net);
     sandbox
 }
 
 #[test]
-#[ignore = "needs release 0.3, in KEYTURN_RELEASE_0_3"]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_trimmed_reference_finds_what_release_0_1_paid_from_a_column_of_any_width() {
     let texts =
         [format!("{:<9}", "INV-1"), format!("{:>35}", "INV-2"), format!("{:<140}", "INV-3")];
@@ -195,7 +197,6 @@ fn a_trimmed_reference_finds_what_release_0_1_paid_from_a_column_of_any_width() 
     sandbox.ok("receipt verify receipt --reference INV-2");
     write(&sandbox, "to,amount,reference\nTO,1,NEW\nTO,1,INV-1\nTO,1,INV-2\nTO,1,INV-3\n");
     assert_eq!(sandbox.ok("payment draft day.csv --from bank --out draft")["rows"], 1);
-    crate::version_4::run_old(&sandbox, "payment draft day.csv --from bank --out draft");
     shell(&sandbox, "sed -i s/NEW/INV-3/ draft");
     for option in ["", "--offline"] {
         sandbox.fails("conflict", &format!("payment sign draft --from bank --out x {option}"));
@@ -205,6 +206,7 @@ fn a_trimmed_reference_finds_what_release_0_1_paid_from_a_column_of_any_width() 
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 #[should_panic(expected = "it is paid again")]
 fn known_limit_a_trimmed_reference_finds_what_release_0_1_paid_with_any_padding() {
     let sandbox = with_payments_of_release_0_1(&["  INV-1\t ".to_owned()]);
@@ -235,6 +237,7 @@ fn a_signed_bulk_is_not_sent_once_a_row_is_paid_under_a_former_spelling() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_trimmed_reference_finds_what_release_0_1_paid_with_the_end_of_its_line() {
     let texts = ["INV-0   \n", "INV-1   \r\n", "  INV-2\r", "INV-3\r", "INV-4\t", " INV-5 "];
     let sandbox = with_payments_of_release_0_1(&texts.map(str::to_owned));
@@ -245,12 +248,14 @@ fn a_trimmed_reference_finds_what_release_0_1_paid_with_the_end_of_its_line() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_signed_row_is_not_sent_once_release_0_1_has_paid_it_from_a_column() {
-    let sandbox = with_payments_of_release_0_1(&[]);
+    let (sandbox, net) = super::with_old_bank(&crate::support::at_version(1, quick(1)));
     let payment = "--from bank --to test:1 --amount 1 --reference";
     sandbox.ok(&format!("payment draft {payment} INV-1 --out draft"));
     sandbox.ok("payment sign draft --from bank --out draft");
     sandbox.ok(&format!("transfer {payment} {:.32}", keyturn_crypto::Hash::raw(b"INV-1     ")));
+    sandbox.upgrade(&net);
     assert_eq!(sandbox.ok("payment submit draft")["earlier"], 1);
     assert_eq!(balance(&sandbox), 999);
 }
@@ -300,9 +305,10 @@ fn a_row_for_a_later_day_is_refused_whatever_its_column_is_called() {
 }
 
 #[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_signed_row_is_searched_in_columns_though_orders_before_its_draft_are_pruned() {
     let protocol_version = Some(keyturn_crypto::ProtocolVersion(1));
-    let (sandbox, net) = with_bank(&keyturn::localnet::Init {
+    let (sandbox, net) = super::with_old_bank(&keyturn::localnet::Init {
         protocol_version,
         window_blocks: Some(200),
         ..quick(1)
@@ -314,6 +320,7 @@ fn a_signed_row_is_searched_in_columns_though_orders_before_its_draft_are_pruned
     sandbox.ok(&format!("payment draft {payment} INV-1 --out draft"));
     sandbox.ok("payment sign draft --from bank --out draft");
     sandbox.ok(&format!("transfer {payment} {:.32}", keyturn_crypto::Hash::raw(b"INV-1     ")));
+    sandbox.upgrade(&net);
     sandbox.forget_anchors();
     let gone = Relay::new(
         &net.network.validators[0].api,
@@ -321,24 +328,6 @@ fn a_signed_row_is_searched_in_columns_though_orders_before_its_draft_are_pruned
         Fault::PrunedBelow(pruned),
     );
     assert_eq!(sandbox.ok(&format!("payment submit draft --node {}", gone.url))["earlier"], 1);
-    assert_eq!(balance(&sandbox), 999);
-}
-
-#[test]
-fn a_row_that_release_0_1_pays_from_a_column_after_the_forecast_is_not_paid_again() {
-    let protocol_version = Some(keyturn_crypto::ProtocolVersion(1));
-    let (sandbox, net) = with_bank(&keyturn::localnet::Init { protocol_version, ..quick(1) });
-    write(&sandbox, "to,amount,reference\nTO,1,INV-1\n");
-    let padded = keyturn_crypto::Hash::raw(b"INV-1     ");
-    let pay =
-        format!("keyturn transfer --from bank --to test:1 --amount 1 --reference {padded:.32}");
-    let receiver = sandbox.ok("account show test:1")["id"].as_str().unwrap().to_owned();
-    let slow = Relay::new(
-        &net.network.validators[0].api,
-        receiver.leak(),
-        super::meanwhile(&sandbox, &pay),
-    );
-    assert_eq!(sandbox.ok(&format!("{PAY} --node {}", slow.url))["earlier"], 1);
     assert_eq!(balance(&sandbox), 999);
 }
 

@@ -31,11 +31,11 @@ fn nothing_is_signed_or_sent_until_the_version_is_raised_and_all_can_be_read() {
             &format!("{DRAFT} new"),
             "payment sign draft --from bank --out new",
             "payment submit signed",
-            "load --rate 5 --seconds 1",
         ] {
             let said = sandbox.fails("old_version", &format!("{command} --node {}", watch.url));
             assert!(said.contains("0.4.1"), "{said}");
         }
+        sandbox.fails("old_version", "load --rate 5 --seconds 1");
         sandbox.fails(offline, "payment sign draft --from bank --offline --out new");
         let gateway = Gateway::start(&sandbox, &format!("--from bank --node {}", watch.url));
         let fee = orders(&sandbox)("fee", 1);

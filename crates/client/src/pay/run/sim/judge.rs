@@ -30,10 +30,6 @@ impl World {
                 let is_own = call.signed.iter().any(|it| it.last_valid() == record.id.last_valid());
                 assert!(is_own, "another run has paid it");
                 assert!(record.height > call.began, "it was paid before the run");
-                let is_late = payment.deadline.is_some_and(|it| it < Chain::time_at(record.height));
-                let is_made = call.signed.contains(&record.id) && !record.outcome.is_rejected();
-                let is_made = is_made && !self.has_twin(call, payment);
-                assert!(!(is_late && is_made), "it was paid after its deadline");
             }
             Paid::Refused(Error::TooOld) => {
                 assert!(!was_paid, "a paid bill is called too old: {:?}", payment.name);
@@ -100,7 +96,11 @@ impl World {
             let paid = Vec::from_iter(orders.filter(|it| !it.1.outcome.is_rejected()));
             assert!(paid.len() <= 1, "bill {bill} is paid twice: {paid:#?}");
         }
-        for (order, ..) in &self.chain.orders {
+        for (order, record, _) in &self.chain.orders {
+            let is_alone = self.signings.get(&(order.reference, order.last_valid)) == Some(&1);
+            let deadline = self.deadlines.get(&record.id).filter(|_| is_alone);
+            let is_late = deadline.is_some_and(|&it| it < Chain::time_at(record.height));
+            assert!(!is_late || record.outcome.is_rejected(), "it was paid after its deadline");
             let name = |it: &Order| (it.reference, it.details.created);
             assert!(
                 !self.too_old.iter().any(|it| name(it) == name(order)),

@@ -45,6 +45,8 @@ struct World {
     /// What runs have said can never take effect.
     too_old: Vec<Order>,
     expired: Vec<Order>,
+    /// The deadline of each order that was signed for a payment that has one.
+    deadlines: BTreeMap<TransferId, u64>,
     /// How often each kind of result has come.
     seen: BTreeMap<String, u64>,
 }
@@ -196,6 +198,13 @@ impl World {
         loop {
             if let Some(attempt) = run.next_attempt(&view) {
                 let transfers = self.sign(call, attempt.signing, &attempt.members);
+                let orders = transfers.iter().flat_map(|it| it.order.members());
+                for (order, member) in
+                    orders.zip(&attempt.members).filter(|it| it.1.claim.is_none())
+                {
+                    self.deadlines
+                        .extend(call.payments[member.place].deadline.map(|it| (order.id(), it)));
+                }
                 let mut members = attempt.members.into_iter().map(Some);
                 for transfer in transfers {
                     for it in transfer.order.members().filter(|it| call.signed.insert(it.id())) {
@@ -271,6 +280,7 @@ fn simulate(seed: u64) -> BTreeMap<String, u64> {
         signings: BTreeMap::new(),
         too_old: Vec::new(),
         expired: Vec::new(),
+        deadlines: BTreeMap::new(),
         seen: BTreeMap::new(),
     };
     let has_old_clients = |world: &World| !is_dated && world.chain.version() < ProtocolVersion::V7;
