@@ -72,7 +72,8 @@ pub fn running_gateway(wallet: &Path) -> Option<Pid> {
 impl Localnet {
     /// Names the first asset EUR, with `test:0` as its issuer, unless it has a code.
     pub async fn name_issuer(&self) -> Result<()> {
-        if self.node(0)?.supply().await?.assets.first().is_none_or(|it| it.code.is_none()) {
+        let supply = self.overseen_nodes()?[0].supply().await?;
+        if supply.assets.first().is_none_or(|it| it.code.is_none()) {
             let issuer = TestAccounts::read(&self.dir)?.id(0);
             let terms = AssetTerms { code: "EUR".parse()?, decimals: 2, issuer };
             self.enact(Change::NameAsset(terms), Terms::default()).await?;

@@ -31,8 +31,12 @@ struct Town {
 impl Town {
     /// Its banks have no gateways yet.
     fn new() -> Self {
+        Self::with("")
+    }
+
+    fn with(options: &str) -> Self {
         let sandbox = Sandbox::new();
-        sandbox.ok("localnet up --dir net --validators 1 --block-ms 100 --epoch-blocks 10 --accounts 100 --banks 2");
+        sandbox.ok(&format!("localnet up --dir net --validators 1 --block-ms 100 --epoch-blocks 10 --accounts 100 --banks 2 {options}"));
         let net = Localnet::open(&sandbox.path("net")).unwrap().with_binary(BINARY);
         net.kill_gateways().unwrap();
         Self { sandbox, net }

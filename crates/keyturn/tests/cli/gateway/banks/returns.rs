@@ -143,3 +143,27 @@ fn either_bank_proves_a_message_and_neither_can_change_it() {
         sandbox.fails("invalid", "message verify file");
     }
 }
+
+#[test]
+fn banks_pay_decline_recall_and_return_in_a_closed_network() {
+    let town = Town::with("--closed");
+    let [alder, birch] = town.both();
+    let (message, said) = alder.transfer(&transfer(1), &birch, ACCEPT);
+    assert_eq!((&*said, &*texts(&message["xml"], &["Nm"])), ("ACSC", "Ann Lee Café Bleu"));
+    assert_eq!(alder.transfer(&transfer(2), &birch, DECLINE).1, "RJCT AC04");
+    let copy = town.gateway(0, "");
+    assert_eq!(copy.send(&transfers(&[(1, "12.50"), (2, "12.50")])), "ACSC RJCT AC04");
+    assert_eq!([1, 9].map(|it| copy.send(&enquiry(&uetr(it)))), ["ACSC", "PDNG"]);
+
+    ok(alder.post(&recall("K-1", "BANKDE01", 1)));
+    assert_eq!(birch.receive::<1>()[0]["kind"], "camt.056");
+    assert_eq!(birch.send(&repayment("R-1", &about(&message["id"]), "12", "")), "ACSC");
+    assert_eq!(alder.receive::<1>()[0]["kind"], "pacs.004");
+    assert_eq!(town.paid(), 50);
+    assert_eq!(town.gateway(1, "").page(""), birch.page(""));
+
+    town.net.stop(&[0]).unwrap();
+    for word in ["Ann Lee", "Bleu", "INV-1"] {
+        assert!(!super::transfers::holds(&town.net.dir, word.as_bytes()), "{word}");
+    }
+}

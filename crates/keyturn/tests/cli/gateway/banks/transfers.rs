@@ -15,7 +15,7 @@ use crate::operators::api;
 use crate::relay::{Fault, Relay};
 use crate::support::until;
 
-fn holds(path: &Path, word: &[u8]) -> bool {
+pub fn holds(path: &Path, word: &[u8]) -> bool {
     match fs::read_dir(path) {
         Ok(entries) => entries.flatten().any(|it| holds(&it.path(), word)),
         Err(_) => fs::read(path).unwrap_or_default().windows(word.len()).any(|it| it == word),
