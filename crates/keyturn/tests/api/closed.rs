@@ -1,8 +1,14 @@
 //! A closed network's API, as each kind of caller finds it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::SystemTime;
 
+use axum::body::Bytes;
+use axum::http::{HeaderMap, Method, Uri};
+use axum::response::Html;
+use axum::{Router, routing};
 use keyturn::localnet::Init;
 use keyturn::operator::Terms;
 use keyturn_api::{
@@ -15,11 +21,14 @@ use keyturn_chain::{
     ValidatorId, decode, encode,
 };
 use keyturn_client::{Node, Passes, Passholder};
-use keyturn_crypto::{ProtocolVersion, Signer, Suite};
+use keyturn_crypto::{ProtocolVersion, Scheme, Signer, Suite};
 use reqwest::RequestBuilder;
 use serde_json::{Value, json};
+use tokio::net::TcpListener;
 
+use crate::browser::{part, render};
 use crate::harness::{Net, Reply, hex_of, settings, until};
+use crate::page::assert_has;
 
 const DAY_MS: u64 = 86_400_000;
 
@@ -373,4 +382,48 @@ async fn a_client_sends_no_pass_in_the_clear() {
     let node = Node::with_passes(&url, passes, None).unwrap();
     let refusal = node.account(net.accounts.id(0)).await.unwrap_err();
     assert!(matches!(refusal, keyturn_client::Error::PassInTheClear(_)), "{refusal}");
+}
+
+/// A proxy to node 0, which serves its page with a script that chooses a pass of `holder`'s. It drops the
+/// first token at its second use, as a restart of the node would.
+async fn page_with_pass(net: &Net, holder: &Passholder) -> String {
+    let (node, network) = (net.url(0, ""), net.localnet.genesis().unwrap().hash());
+    let pass = json!(holder.sign(&network, vec![node.clone()], now_ms() + DAY_MS).unwrap());
+    let page = net.http.get(&node).send().await.unwrap().text().await.unwrap();
+    let page = format!(
+        "{page}<script>{{ const input = document.getElementById('pass'), chosen = new DataTransfer(); \
+         chosen.items.add(new File(['{pass}'], 'pass')); input.files = chosen.files; input.onchange(); }}</script>"
+    );
+    let (http, uses) = (net.http.clone(), Arc::new(AtomicUsize::new(0)));
+    let forward = async move |method: Method, uri: Uri, mut headers: HeaderMap, body: Bytes| {
+        if headers.contains_key(TOKEN_HEADER) && uses.fetch_add(1, Relaxed) == 1 {
+            headers.remove(TOKEN_HEADER);
+        }
+        headers.remove("accept-encoding");
+        let request = http.request(method, format!("{node}{uri}")).headers(headers).body(body);
+        let answer = request.send().await.unwrap();
+        (answer.status(), answer.bytes().await.unwrap())
+    };
+    let routes = Router::new().route(paths::PAGE, routing::get(Html(page))).fallback(forward);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    url
+}
+
+#[tokio::test]
+#[ignore = "needs Chromium"]
+async fn the_page_serves_anyone_and_shows_the_supply_for_a_readers_pass() {
+    let net = Net::up(&closed(1)).await;
+    let retire = Change::Retire([Scheme::ML_DSA_65].into());
+    net.localnet.enact(retire, Terms::default()).await.unwrap();
+    let shown = async |url: String| {
+        let page = render(&url).await;
+        assert_has(&page, &[">Live<", "Retired: ml-dsa-65"]);
+        [r#"id="closed" class="faint" hidden"#, "keys alone guard", "does not serve"]
+            .map(|it| part(&page, "schemes").contains(it))
+    };
+    assert_eq!(shown(net.url(0, paths::PAGE)).await, [false, false, false]);
+    assert_eq!(shown(page_with_pass(&net, &reader(&net)).await).await, [true, true, false]);
+    assert_eq!(shown(page_with_pass(&net, &account(&net, 1)).await).await, [false, false, true]);
 }

@@ -16,6 +16,9 @@ let blockMs;
 let shownAt;
 let isHalted;
 let schedule;
+// A pass from `keyturn pass new`, and this node's token for it. Neither outlasts the tab.
+let pass;
+let token;
 
 const REASONS = {
   no_link: "no link",
@@ -507,15 +510,49 @@ function showNoSchedule() {
 }
 
 class NoAnswer extends Error {}
+class Refused extends Error {}
 
 // A proxy answers 502 or 504 for a node that does not.
-async function get(path) {
+async function get(path, request = {}) {
   const silence = () => Promise.reject(new NoAnswer(`Nothing came from /${path}`));
-  const response = await fetch(path, { signal: AbortSignal.timeout(TIMEOUT_MS) }).catch(silence);
+  const response = await fetch(path, { ...request, signal: AbortSignal.timeout(TIMEOUT_MS) }).catch(silence);
   if (response.ok) return response.json().catch(silence);
   const said = await response.json().then((body) => body.error?.message, () => undefined);
   const isNoAnswer = !said && [502, 504].includes(response.status);
-  throw new (isNoAnswer ? NoAnswer : Error)(`/${path} gave ${response.status}${said ? `: ${said}` : ""}`);
+  const Kind = isNoAnswer ? NoAnswer : [401, 403].includes(response.status) ? Refused : Error;
+  throw new Kind(`/${path} gave ${response.status}${said ? `: ${said}` : ""}`);
+}
+
+// A closed network shows its supply only to validators and readers.
+async function getSupply() {
+  const ask = () => get("v1/supply?stale=true", { headers: token ? { "Keyturn-Token": token } : {} });
+  const renew = async (error) => {
+    if (!(error instanceof Refused && pass)) throw error;
+    const request = { method: "POST", headers: { "Content-Type": "application/json" }, body: pass };
+    try {
+      ({ token } = await get("v1/tokens", request));
+      return await ask();
+    } catch (error) {
+      if (error instanceof NoAnswer) throw error;
+      pass = token = undefined;
+      show("refusal", `That pass does not serve: ${error.message}.`);
+      throw new Refused();
+    }
+  };
+  const supply = await ask().catch(renew).catch((error) => (error instanceof Refused ? undefined : Promise.reject(error)));
+  document.getElementById("closed").hidden = supply !== undefined;
+  return supply;
+}
+
+function offerPass() {
+  const input = document.getElementById("pass");
+  input.disabled = !isSecureContext;
+  if (input.disabled) show("refusal", "A pass is sent only by https, or to your own machine.");
+  input.onchange = async () => {
+    pass = await input.files[0]?.text();
+    input.value = "";
+    show("refusal");
+  };
 }
 
 async function refresh() {
@@ -534,7 +571,7 @@ async function refresh() {
   else if (network.halted) schedule = await get("v1/schedule?stale=true").catch(() => schedule);
   const wantsSupply = (status.caught_up || network.halted) && schedule &&
     (schedule.retired.length > 0 || [null, schedule.pending, ...schedule.open].some((one) => restricts(statusesOf(schedule, one))));
-  const supply = wantsSupply ? await get("v1/supply?stale=true").catch(unlessCaughtUp) : undefined;
+  const supply = wantsSupply ? await getSupply().catch(unlessCaughtUp) : undefined;
   blockMs = schedule?.parameters?.blocks.block_ms ?? blockMs;
   isHalted = network.halted;
   shownAt = performance.now();
@@ -568,4 +605,5 @@ async function poll() {
   setTimeout(poll, POLL_MS);
 }
 
+offerPass();
 poll();
