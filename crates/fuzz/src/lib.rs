@@ -7,6 +7,7 @@ pub mod interbank;
 pub mod iso20022;
 pub mod letters;
 pub mod messages;
+pub mod passes;
 pub mod proof_files;
 pub mod requests;
 pub mod signing_record;
@@ -18,12 +19,13 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 9] = [
+pub const TARGETS: [Target; 10] = [
     Target { name: "archives", check: archives::check, seeds: archives::seeds },
     Target { name: "interbank", check: interbank::check, seeds: interbank::seeds },
     Target { name: "iso20022", check: iso20022::check, seeds: iso20022::seeds },
     Target { name: "letters", check: letters::check, seeds: letters::seeds },
     Target { name: "messages", check: messages::check, seeds: messages::seeds },
+    Target { name: "passes", check: passes::check, seeds: passes::seeds },
     Target { name: "proof_files", check: proof_files::check, seeds: proof_files::seeds },
     Target { name: "requests", check: requests::check, seeds: requests::seeds },
     Target { name: "signing_record", check: signing_record::check, seeds: signing_record::seeds },

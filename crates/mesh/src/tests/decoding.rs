@@ -1,6 +1,7 @@
 //! Seeded fuzzing of all that a peer's bytes reach first: frames, messages and their contents.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::pass::{KeyProof, LinkWarrant};
 use keyturn_chain::{
     AccountId, Action, Amount, Ballot, Certificate, Format, Order, Reference, Round, Statement,
     Transfer, Vote, decode, encode,
@@ -147,6 +148,25 @@ fn a_mangled_transfer_never_verifies() {
     let verifies = |it: &Transfer| keys.verify(&network, &it.order, &it.signatures).is_ok();
     assert!(verifies(&payment()));
     fuzz(&payment(), 10_000, |mangled| assert!(!verifies(&mangled)));
+}
+
+#[test]
+fn mangled_link_keys_and_warrants_never_verify() {
+    let (network, signer) = (genesis("test").hash(), signer(0, Suite::CLASSICAL));
+    let (keys, warrant) = (signer.keys(), LinkWarrant(Hash([1; 32])));
+    let signatures = signer.sign(&network, &warrant);
+    let proof = KeyProof { keys: keys.clone(), signatures: signatures.clone() };
+    for signal in [Signal::LinkKeys(keys, signatures), Signal::Warrant(proof)] {
+        let tag = encode(&signal)[0];
+        fuzz(&signal, 10_000, |mangled| match &mangled {
+            Signal::LinkKeys(keys, signatures) | Signal::Warrant(KeyProof { keys, signatures })
+                if encode(&mangled)[0] == tag =>
+            {
+                assert!(keys.verify(&network, &warrant, signatures).is_err());
+            }
+            _ => {}
+        });
+    }
 }
 
 fn hello() -> Encoded {
