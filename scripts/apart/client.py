@@ -15,7 +15,7 @@ def start(machine: Machine) -> None:
         list(pool.map(machine.await_voting, range(len(plan.validators))))
         if plan.credit_transfers and machine.index == 0:
             for ready in (f"{plan.api(each)}/readyz" for each in range(len(plan.validators))):
-                wait_until(ready, partial(fetch, ready))
+                wait_until(ready, partial(fetch, ready, machine.certificate))
             machine.call("issuer", "keyturn", "localnet", "issuer", "--dir", machine.net)
         list(pool.map(partial(start_gateway, machine), plan.gateways_of(machine.index)))
     if machine.index == 0:

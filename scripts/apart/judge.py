@@ -38,6 +38,7 @@ def give_verdict(machine: Machine) -> None:
         *("verdict", "keyturn-lab", "bench", "apart", "judge", "--follow"),
         *("--genesis", machine.net / "genesis.json"),
         *("--node", ",".join(map(plan.api, range(len(plan.validators))))),
+        *("--closed", machine.net) * plan.closed,
         *("--plot", machine.results / "waits.svg", "--waves", "waves.json"),
         *("--stretches", ",".join(map(str, accumulate(stretches, initial=0)))),
         *(word for start, end in sorted(spans(plan)) for word in ("--spans", f"{start}-{end}")),

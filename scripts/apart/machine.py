@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import ssl
 import subprocess
 import time
 import urllib.request
@@ -10,15 +11,15 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from enum import Enum, auto
+from functools import cache
 from http.client import HTTPException
 from pathlib import Path
 from typing import Any, Self
 
-from .plan import Plan, RunError
+from .plan import CERTIFICATE, PASS, Plan, RunError
 
 PATIENCE_S = 300
 POLL_S = 0.1
-HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 class Role(Enum):
@@ -70,6 +71,10 @@ class Machine:
     def net(self) -> Path:
         return self.run / "net"
 
+    @property
+    def certificate(self) -> Path | None:
+        return self.net / CERTIFICATE if self.plan.closed else None
+
     def spawn(self, name: str, program: str, *words: object) -> subprocess.Popen[bytes]:
         """Starts one of the run's programs, which writes NAME.json and NAME.log."""
         path = self.keyturn if program == "keyturn" else self.run / "bin" / program
@@ -80,6 +85,8 @@ class Machine:
             "KEYTURN_LOG": os.environ.get("KEYTURN_LOG", "info,timeline=debug"),
             "XDG_STATE_HOME": self.data / name,
         }
+        if self.certificate:
+            settings["SSL_CERT_FILE"] = self.certificate
         environment = os.environ | {key: str(value) for key, value in settings.items()}
         with (
             (self.results / f"{name}.json").open("w") as out,
@@ -130,15 +137,36 @@ class Machine:
             self.kill(file.stem)
 
     def status(self, validator: int) -> dict[str, Any]:
-        return dict(json.loads(fetch(f"{self.plan.api(validator)}/v1/status") or "{}"))
+        text = fetch(f"{self.plan.api(validator)}/v1/status", self.certificate)
+        return dict(json.loads(text or "{}"))
+
+    def metrics(self, api: str) -> str | None:
+        """A token ends with its node's process, so each reading gets its own."""
+        if not api.startswith("https"):
+            return fetch(f"{api}/metrics")
+        signed, kind = (self.net / PASS).read_bytes(), {"Content-Type": "application/json"}
+        given = fetch(urllib.request.Request(f"{api}/v1/tokens", signed, kind), self.certificate)
+        if not given:
+            return None
+        token = {"Keyturn-Token": json.loads(given)["token"]}
+        return fetch(urllib.request.Request(f"{api}/metrics", headers=token), self.certificate)
 
     def await_voting(self, validator: int) -> None:
         wait_until(f"validator {validator} to vote", lambda: self.status(validator).get("voting"))
 
 
-def fetch(url: str) -> str | None:
+@cache
+def opener(certificate: Path | None) -> urllib.request.OpenerDirector:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    if certificate:
+        context.load_verify_locations(certificate)
+    tls = urllib.request.HTTPSHandler(context=context)
+    return urllib.request.build_opener(urllib.request.ProxyHandler({}), tls)
+
+
+def fetch(url: str | urllib.request.Request, certificate: Path | None = None) -> str | None:
     try:
-        with HTTP.open(url, timeout=1) as answer:
+        with opener(certificate).open(url, timeout=1) as answer:
             return str(answer.read().decode())
     except (OSError, HTTPException):
         return None

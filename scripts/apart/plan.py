@@ -7,6 +7,10 @@ from pathlib import Path
 from typing import Self
 
 PLAN_FILE = "plan.json"
+# Of all nodes of a closed network.
+CERTIFICATE = "tls.pem"
+# Its reader's, for all nodes.
+PASS = "reader.pass"
 CLEAN_STOP, KILL, POWER_LOSS = KINDS = ("clean stop", "kill", "silent power loss")
 # Over a third of the weight is frozen, and later woken.
 HALT = "halt"
@@ -47,6 +51,8 @@ class Plan:
     gateways: int
     # Whether each payment is a pacs.008, which another gateway's bank accepts.
     credit_transfers: bool
+    # Whether the network is closed. Its nodes then serve TLS.
+    closed: bool
     give_up: float | None
     # The validators' KEYTURN_TUNING.
     tuning: str
@@ -65,14 +71,15 @@ class Plan:
 
     @classmethod
     def parse(cls, text: str) -> Self:
-        fields = {"credit_transfers": False} | json.loads(text)
+        fields = {"credit_transfers": False, "closed": False} | json.loads(text)
         return cls(**fields | {"waves": [Wave(**wave) for wave in fields["waves"]]})
 
     def write(self, run: Path) -> None:
         (run / PLAN_FILE).write_text(json.dumps(asdict(self)))
 
     def api(self, validator: int) -> str:
-        return f"http://{self.validators[validator]}:{self.base_port + 2 * validator + 1}"
+        scheme = "https" if self.closed else "http"
+        return f"{scheme}://{self.validators[validator]}:{self.base_port + 2 * validator + 1}"
 
     def records_port(self, client: int) -> int:
         return self.base_port + 2 * len(self.validators) + client

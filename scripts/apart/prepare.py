@@ -2,6 +2,7 @@
 
 import argparse
 import csv
+import ipaddress
 import os
 import random
 import re
@@ -11,7 +12,7 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from .plan import HALT, KINDS, Plan, RunError, Wave
+from .plan import CERTIFICATE, HALT, KINDS, PASS, Plan, RunError, Wave
 
 EPOCH_MS = 20_000
 REGISTER_VERSION = 7
@@ -33,6 +34,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--link", action="store_true", help="link to the programs, so that runs share one copy")
     add("--tuning", default="", help="the validators' KEYTURN_TUNING")
     add("--protocol-version", type=int, help="that of the genesis, if not the build's newest")
+    add("--closed", action="store_true", help="close the network, and serve TLS; needs openssl")
     add("--seed", type=int, help="fixes the weights and the traffic")
     rates = "payments a second, of all clients together; several follow one another"
     add("--rate", dest="rates", type=float, nargs="+", default=[3000], help=rates)
@@ -107,6 +109,7 @@ def write(args: argparse.Namespace, script: Path) -> None:
         *("--accounts", args.accounts, "--max-block-bytes", args.max_block_bytes),
         *("--window-blocks", window, "--signature-blocks", window) * args.prune,
         *("--protocol-version", args.protocol_version) * bool(args.protocol_version),
+        *("--closed",) * args.closed,
     )
     call(*apart, "keys", "--dir", net)
     groups = [member["wave"] for member in members]
@@ -116,6 +119,13 @@ def write(args: argparse.Namespace, script: Path) -> None:
     plan = Plan(**chosen)
     for gateway in range(plan.gateways):
         call("keyturn", "account", "new", net / f"bank{gateway}", *plan.account_options())
+    if plan.closed:
+        serve_tls(net, plan)
+        call(
+            *("keyturn", "pass", "new", "--as", net / "reader", "--days", 30, "--out", net / PASS),
+            *("--network", net / "network.json"),
+            *(word for each in range(len(validators)) for word in ("--node", plan.api(each))),
+        )
     if args.uplink_mbit_s:
         for config in net.glob("node*/config.toml"):
             config.write_text(f"uplink_mbit_s = {args.uplink_mbit_s}\n{config.read_text()}")
@@ -165,6 +175,32 @@ def waves(args: argparse.Namespace, groups: list[str]) -> list[Wave]:
         frozen = [index for index, each in enumerate(groups) if each in ("0", "1")]
         return [Wave(HALT, frozen, args.halt[0], sum(args.halt))]
     return [wave(number) for number in range(args.waves)]
+
+
+def serve_tls(net: Path, plan: Plan) -> None:
+    """No client sends a pass to another machine in the clear. All nodes share one certificate."""
+    names = ",".join(map(subject_name, sorted(set(plan.validators))))
+    command = ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256"]
+    command += ["-nodes", "-subj", "/CN=node", "-addext", "basicConstraints=CA:FALSE"]
+    command += ["-addext", f"subjectAltName={names}", "-keyout", "tls.key", "-out", CERTIFICATE]
+    done = subprocess.run(command, cwd=net, capture_output=True, text=True, check=False)
+    if done.returncode != 0:
+        raise RunError(f"openssl made no certificate: {done.stderr.strip()}")
+    for index in range(len(plan.validators)):
+        config = net / f"node{index}/config.toml"
+        for name in (CERTIFICATE, "tls.key"):
+            shutil.copy(net / name, config.parent)
+        settings = f'tls_certificate = "{CERTIFICATE}"\ntls_key = "tls.key"\n'
+        config.write_text(settings + config.read_text())
+    network = net / "network.json"
+    network.write_text(network.read_text().replace('"http://', '"https://'))
+
+
+def subject_name(host: str) -> str:
+    try:
+        return f"IP:{ipaddress.ip_address(host)}"
+    except ValueError:
+        return f"DNS:{host}"
 
 
 def keep_everything(config: Path) -> None:

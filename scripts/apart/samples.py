@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from .machine import Machine, fetch, sleep_until
+from .machine import Machine, sleep_until
 
 FILE = "samples.jsonl"
 PERIOD_S = 2
@@ -27,7 +27,7 @@ def record(machine: Machine, at: int, process: str, api: str | None) -> None:
     def take() -> Sample:
         disk = {"disk_bytes": shutil.disk_usage(machine.data).used}
         pid = machine.pid(process)
-        return disk | of_kernel() | of_threads(pid) | of_writes(pid) | of_server(api)
+        return disk | of_kernel() | of_threads(pid) | of_writes(pid) | of_server(machine, api)
 
     (machine.results / "machine.json").write_text(json.dumps(description(machine, at)))
     write(machine, at, FILE, take)
@@ -35,7 +35,12 @@ def record(machine: Machine, at: int, process: str, api: str | None) -> None:
 
 def record_gateway(machine: Machine, at: int, number: int) -> None:
     name, api = f"gateway{number}", f"http://{machine.plan.gateway_address(number)}"
-    write(machine, at, f"{name}.jsonl", lambda: of_process(machine.pid(name)) | of_server(api))
+    write(
+        machine,
+        at,
+        f"{name}.jsonl",
+        lambda: of_process(machine.pid(name)) | of_server(machine, api),
+    )
 
 
 def write(machine: Machine, at: int, name: str, take: Callable[[], Sample]) -> None:
@@ -111,7 +116,7 @@ def name_and_ticks(stat: Path) -> tuple[str, int]:
     return name, sum(map(int, rest.split()[11:13]))
 
 
-def of_server(api: str | None) -> Sample:
-    lines = ((api and fetch(f"{api}/metrics")) or "").splitlines()
+def of_server(machine: Machine, api: str | None) -> Sample:
+    lines = ((api and machine.metrics(api)) or "").splitlines()
     series = (line.rpartition(" ") for line in lines if line.startswith("keyturn_"))
     return {name: round(float(value), 4) for name, _, value in series if not BULKY.search(name)}

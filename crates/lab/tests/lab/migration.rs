@@ -157,6 +157,17 @@ fn the_script_for_separate_machines_judges_credit_transfers_between_two_clients_
 }
 
 #[test]
+#[ignore = "needs openssl"]
+fn the_script_for_separate_machines_runs_a_closed_network_of_banks_over_tls() {
+    let (apart, report) = Apart::run("--closed --credit-transfers");
+    let count = |figure: &str| report[figure].as_u64().expect(figure);
+    assert_eq!((count("settled") + count("rejected"), count("wrong_balances")), (160, 0));
+    assert!(count("settled") > 0 && report["waves"][0]["returned"] == 1, "{report}");
+    let samples = fs::read_to_string(apart.0.path().join("results/1/samples.jsonl")).unwrap();
+    assert!(samples.contains("keyturn_"), "it has read the node's metrics");
+}
+
+#[test]
 fn a_queued_run_follows_one_that_failed_and_its_report_tells_where_the_time_went() {
     // One host has two validators, and another only judges.
     let validators = "127.0.0.1 127.0.0.2 127.0.0.3 127.0.0.3";
