@@ -52,3 +52,19 @@ Link keys solve all three. The node's other keys warrant them ahead of time, and
 The process key could have been warranted in their place, but it does not outlast a restart, and a node whose signer is down must. Warrants are public, so a new key never warrants old link keys: a thief of the whole home would outlast the rotation.
 
 Blocks, drafts and proposals hold only hashes of batches. So the vote connection needs no check, and the one check is where the data thread queues a message.
+
+## What it costs
+
+The aim was at most 5% more for a payment's p99 and processor time. These are medians and ranges of four runs of 20 s each way, taken in turn with a release build.
+Four validators and the load shared eight cores of a machine whose disk was busy. Blocks were 500 ms apart, and all keys were classical.
+
+| Load | Figure | Open, on version 7 | Closed | More |
+|---|---|---|---|---|
+| 10,000 a second, straight to nodes | p99, ms | 611 (600–812) | 641 (619–963) | 4.9% |
+| | A validator's µs a payment | 21.0 (20.6–21.5) | 21.8 (21.3–21.9) | 3.8% |
+| 5,000 a second, through one gateway | p99, ms | 544 (540–570) | 548 (544–553) | 0.8% |
+| | A validator's µs a payment | 10.2 (9.7–11.7) | 10.7 (10.2–10.9) | 4.9% |
+| | The gateway's µs a payment | 177 (167–181) | 181 (176–188) | 2.2% |
+
+Every median is within the aim, but all ranges overlap and most are wider than 5%, so this does not settle it. It was all on loopback, and so leaves out TLS, which a closed network needs between machines.
+`keyturn-lab bench capacity --closed` and `scripts/run-apart.py prepare --closed` make such runs, the second with TLS.
