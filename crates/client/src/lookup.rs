@@ -102,15 +102,39 @@ impl Light {
         (reference, created): (Reference, Option<u64>),
         since: Height,
     ) -> Result<bool> {
-        let (mut from, to) = (since, self.height());
-        let mut known = None;
-        if let Some((mark, has)) = self.received_up_to(account, reference, created.is_some()).await
-        {
-            if has {
-                return Ok(true);
-            }
-            (from, known) = (mark.through.next(), Some(mark.hash));
+        let indexed = self.received_up_to(account, reference, created.is_some()).await;
+        let Some((mark, has)) = indexed else {
+            return self.shows_received(account, reference, since..=self.height(), None).await;
+        };
+        let later = mark.through.next()..=self.height();
+        if has || self.shows_received(account, reference, later, Some(mark.hash)).await? {
+            return Ok(true);
         }
+        if created.is_none() {
+            return Ok(false);
+        }
+        // A dated account's index begins with its first order.
+        let skipped = self.sender(account).await?.and_then(|it| {
+            let has_ordered = it.may_have_ordered(self.genesis(), Height::GENESIS, mark.through);
+            if has_ordered {
+                it.first_order(self.genesis(), Height::GENESIS)
+            } else {
+                Some(mark.through)
+            }
+        });
+        let Some(last) = skipped else { return Ok(false) };
+        self.shows_received(account, reference, since..=last, None).await
+    }
+
+    /// `known` is the hash of the account's entries before `heights`.
+    async fn shows_received(
+        &self,
+        account: AccountId,
+        reference: Reference,
+        heights: std::ops::RangeInclusive<Height>,
+        mut known: Option<keyturn_crypto::Hash>,
+    ) -> Result<bool> {
+        let (mut from, to) = heights.into_inner();
         while from <= to {
             let page = match self.statement_page_after(known, account, from, to).await {
                 Err(error) if error.is_pruned() => break,

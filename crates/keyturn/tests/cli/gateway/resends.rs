@@ -88,8 +88,9 @@ fn a_look_up_never_calls_a_payment_to_its_account_unpaid() {
         let gateway = Gateway::start(&sandbox, &format!("--from {account}"));
         until("it has its index", || gateway.metric("indexed_height") > 0);
         transfer(account, "since");
-        let dated = (account == "dated").then_some(("since", "?created=2027-01-01T00:00:00Z"));
-        for (name, query) in [("before", ""), ("since", "")].into_iter().chain(dated) {
+        let queries = ["", if account == "dated" { "?created=2027-01-01T00:00:00Z" } else { "" }];
+        for (name, query) in ["before", "since"].into_iter().flat_map(|it| queries.map(|q| (it, q)))
+        {
             let path = format!("/v1/payments/{name}-{account}{query}");
             let answer = refused(404, "incoming", gateway.get(&path));
             assert!(!answer.to_string().contains("unpaid"), "{answer}");
