@@ -58,3 +58,17 @@ The figures are the p99 of what nodes held in `overload --validators 6 --rate 11
 Each node's share of three blocks swings widely, so the highest figures of all nodes added up to twice the chain's rate. But a mean alone grows slowly: an overload still showed eight blocks after its end.
 It also served while blocks were merely late, as in the figures above, but a busy node's credit then grew by only 4% a block.
 So it serves only while blocks leave batches out.
+
+## Gateways' nodes passed to each other
+
+With 65,000 payments a second through 40 gateways on 150 machines (28cc2975), blocks were stored 253 ms after they were due. Yet even the callers on quiet machines had a p99 of 1.39 s, about a block more than it takes to miss none.
+Gateways choose near nodes, so about 30 nodes of one region took all the load. Each had over twice the committee's mean, and so passed its excess to its near peers, which were just as busy. They passed 2.7 MB a second, about 30% of the load, and spread nothing.
+
+A lane now also keeps twice the mean of its near peers. This is `predict calm --near --bulk 20 --accounts lattice --rate 26000 --validators 63 --columns 3 --cores 4 --seconds 8 --crowded 15`, on seeds 1 and 2. It has not run on machines.
+
+| | Missed a block | The p99, ms |
+|---|---|---|
+| Before | 6.3; 4.1% | 1,134; 1,062 |
+| Now | 0.6; 1.1% | 914; 893 |
+
+The rest of that run's tail was on the callers' machines. Where the host withheld 2.7 of 8 cores, the p99 was 1.87 s, and the load itself was up to 605 ms late. On quiet ones a gateway adds about 55 ms to the mean payment.

@@ -37,6 +37,12 @@ impl Carriers {
         self.peers.len()
     }
 
+    /// What the last block held of the mean near peer's lane.
+    pub fn near_load(&self) -> usize {
+        let near = || self.peers.iter().filter(|it| !it.is_far);
+        near().map(|it| it.load).sum::<usize>() / near().count().max(1)
+    }
+
     /// The peers that may be asked, starting at another one each time. Where most have lost transfers,
     /// the fault is more likely this node's or the whole network's, and the shunned ones come last.
     fn candidates(&mut self) -> impl Iterator<Item = (bool, Carrier)> + use<> {

@@ -5,10 +5,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keyturn_chain::{Height, Round};
-use keyturn_crypto::ProtocolVersion;
+use keyturn_crypto::{ProtocolVersion, Suite};
+use keyturn_lab::sim::timed::{Name, Scenario};
 use keyturn_lab::sim::{Effect, Group, Kind, Rule, Setup, Simulation, Tactic};
 use keyturn_protocol::{Consensus, Dialect, Item, Message, Tuning};
 
+use crate::predictions::scenario;
 use crate::{ALL, items_in, running_with, tap};
 
 const ENTRY: usize = 0;
@@ -164,4 +166,21 @@ fn a_leader_whose_relay_drops_a_batch_gets_it_from_its_lane_for_the_next_block()
             "it is in neither block {open} nor the next"
         );
     }
+}
+
+#[test]
+fn busy_entry_nodes_of_one_region_miss_no_blocks_by_passing_to_each_other() {
+    let run = Scenario {
+        has_near_clients: true,
+        rate: 26_000,
+        bulk: 20,
+        account_suite: Suite::LATTICE,
+        cores: 4,
+        crowded_percent: 15,
+        tuning: Tuning { columns: Some(3), ..Tuning::default() },
+        ..scenario(Name::Calm, 63, 8)
+    };
+    let prediction = run.predict(1);
+    let [none, one, more] = prediction.eras[0].by_misses;
+    assert!(one + more < 0.025 * none, "{prediction}");
 }

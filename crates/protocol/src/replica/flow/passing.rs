@@ -84,8 +84,10 @@ impl Flow {
                 return Some(cx.limits.share);
             }
         }
-        let usual =
-            self.credit.usual_block().bytes * cx.columns.members() / (self.carriers.count() + 1);
+        let mean = self.credit.usual_block().bytes / (self.carriers.count() + 1);
+        // Where clients choose near nodes, all of one region are busy, and they are the ones that would carry.
+        let near = if cx.columns.has_relays() { self.carriers.near_load() } else { 0 };
+        let usual = mean.max(near) * cx.columns.members();
         Some(cx.tuning.keeps(cx.columns, usual, next.part).min(cx.limits.share))
     }
 }
