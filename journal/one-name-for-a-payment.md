@@ -95,4 +95,5 @@ Only another amount still gives `AM05`. Release 0.4.1 also rejected another bank
 
 - A mark of release 0.4.1 that matches keeps `ACSC`, since each resend across the upgrade would otherwise get 409. It still covers too little, and the memos that it wrote stay public.
 - A transaction looks for its BIC as the message spells it, in capitals and in small letters. It misses a payment that an earlier release made in another mix of cases, or with a space at the slash.
+  The chain has only hashes, so a full fix must try up to 2,304 cases of a BIC for each transaction, times each way to place spaces. A filter by receiver and amount fails where amounts repeat. Neither is built.
 - Claims double the orders of a transaction from a head office until one window after the start of protocol version 7, which shuts out the clients that pay under any spelling.
