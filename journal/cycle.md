@@ -65,6 +65,8 @@ And blocks of 250 ms have one tick while they are light, since the early one met
 
 ## What it gains
 
+### Predictions
+
 These are single predictions of `power-cut` with 150 validators. The cut meets different leaders in each, and clients that leave dead entry nodes make most of the tail, so they show little.
 
 | | Blocks a second: before; after | Longest gap, ms | p99, ms |
@@ -73,4 +75,29 @@ These are single predictions of `power-cut` with 150 validators. The cut meets d
 | The same without early pulls | 1.00 | 1,555 | 6,942 |
 | 3,000 lattice payments a second, one core | 1.75; 1.88 | 918; 980 | 1,805; 1,579 |
 
-`arrears`, `stragglers_direct` and `early_pulls` are switches in `KEYTURN_TUNING`, and `cores = 1` gives the waits of one core, so that machines can compare them.
+### On 150 machines
+
+Each column is one run of 12,000 lattice payments a second on four cores, while a wave is down. The later two are of 28cc2975, which has all of the above but the drafting during skips, the stray skip and the changes for one core.
+It also has less work between draft and vote, and **its hosts withheld 2% of the cores where the earlier ones took more.** So the first column against the second does not say what this entry gains.
+
+| The median block; the slowest tenth, ms | ffb91da8 | 28cc2975 | The same with `arrears = false` |
+|---|---|---|---|
+| The leader drafts, after due | 50; 164 | 85; 113 | 84; 118 |
+| From there until the median node prepares | 81; 141 | 60; 82 | 57; 77 |
+| From there until it sends commit | 235; 455 | 78; 148 | 71; 120 |
+| From there until it has the certificate | 134; 169 | 57; 124 | 59; 92 |
+| Has the certificate, after due | 533; 826 | 274; 440 | 272; 355 |
+| The most subscribers of any relay, in the median block | 13 | 8 | 8 |
+| The whole run: p99; its worst ten seconds | | 1,372; 1,617 | 1,288; 1,630 |
+
+- Relays are now even, which no host explains.
+- **Arrears gained nothing here,** since nearly every block was on time. They are meant for crowded hosts and for blocks of 250 ms, and machines have yet to show either.
+- The other changes were not compared one by one. `stragglers_direct` and `early_pulls` are switches in `KEYTURN_TUNING`, and `cores = 1` gives the waits of one core.
+
+## What stands in the way
+
+- **The block after a kill makes the worst ten seconds.** Its leader drafted at 167 ms, the median node had the batches at 423, and 90 of 106 nodes changed a relay and pulled. It was decided at 744.
+  The batches that came last were mostly of four lanes that had died while they wrote them. A leader of heavy blocks now leaves out the transfers of lanes whose links have closed, which machines have yet to try. A silent power loss closes no link, and still costs those pulls.
+- The leader still waits about 85 ms for heavy cuts. They leave 85 ms before the block is due, and take that much longer through relays.
+- On one core a round of votes is predicted to take 60 to 70 ms, and the leader reads 149 vouches just as its block is due. So blocks of 250 ms are decided after about 205 ms, which leaves no room for a p99 of 620.
+- Blocks that are light by their cost can still be large. Through gateways some relays kept 14 subscribers, though none sent over 152 Mbit/s.

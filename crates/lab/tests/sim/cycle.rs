@@ -8,7 +8,7 @@ use std::time::Duration;
 use keyturn_chain::{Ballot, Round};
 use keyturn_lab::sim::timed::{Name, Scenario};
 use keyturn_lab::sim::{Effect, Group, Kind, Rule, Setup, Simulation, Thread};
-use keyturn_protocol::{Consensus, Feed, Item, Message, Tuning};
+use keyturn_protocol::{Consensus, Feed, Item, Message, Tuning, Want};
 
 use crate::predictions::scenario;
 use crate::relays::{COLUMNS, FAULTY, VALIDATORS, column, is_bundle};
@@ -85,7 +85,7 @@ fn a_block_that_is_a_little_late_delays_no_later_one() {
         let start = network.now();
         let late = network.impose(Rule::new(ALL, ALL, Effect::Lag(ms(600))).only(has_commit));
         let last = network.height() + 6;
-        network.run_for(ms(950));
+        network.run_for(ms(1080));
         network.lift(late);
         network.run_until(last);
         network.now() - start
@@ -245,4 +245,28 @@ fn a_relay_that_dies_before_the_commit_votes_is_replaced_though_someone_has_skip
     let waited = network.wait_for(|it| it.height() >= open);
     let lag = network.wait_for(|it| it.status(0).open_height > open);
     assert!(lag < ms(60), "{lag:?} after {waited:?}");
+}
+
+#[test]
+fn a_leader_names_no_heavy_batch_of_a_lane_that_has_died() {
+    let [heavy, light] = [heavy(), Tuning::default()].map(|tuning| {
+        let mut network = relaying(tuning);
+        let leader = network.leader(Round(0));
+        let lane = column(leader).find(|id| *id != leader).unwrap();
+        let others: Group = (0..VALIDATORS).filter(|id| *id != leader).collect();
+        network.impose(Rule::lose(lane, others).of_data());
+        network.pay_once_at(lane);
+        network.run_for(ms(400));
+        network.kill(lane);
+        let sent = tap(&mut network);
+        next_block(&mut network);
+        sent.take()
+            .iter()
+            .filter(|it| matches!(it, Message::Consensus(Consensus::Want(Want::Block(..)))))
+            .count()
+    });
+    assert!(
+        heavy == 0 && light > VALIDATORS / 2,
+        "{heavy} nodes pulled, and {light} if blocks are light"
+    );
 }

@@ -63,6 +63,11 @@ impl Rounds {
             let dating = calendar.dating(round, has_failed);
             let holds_payments = calendar.backdates(dating);
             candidates.retain(|batch| !holds_payments || batch.transfers.is_empty());
+            // A lane that died while it wrote a heavy batch has left it with few, whom all the rest would ask.
+            if cx.columns.has_relays() && cx.has_heavy_blocks() {
+                let is_live = |lane| lane == leader || cx.peers.validator(lane).is_some();
+                candidates.retain(|batch| is_live(batch.lane()) || batch.transfers.is_empty());
+            }
             (self.building, self.built) = (Some(round), None);
             cx.fx.task(Task::Build { height, round, dating, candidates });
         }
