@@ -52,6 +52,8 @@ A relay also divides its gathering by its cores, and sends as soon as it has 256
 
 The first form of that drafting proposed its block in a round that a lost certificate had opened with no skips. The core's assertion caught it, in one seed of 150.
 
+A lane whose batch had missed a block told only the first two leaders of the next, until its cut. If both were skipped, a late lane's payments lost that block too, in two seeds of fourteen. It now tells each round's next leader at once.
+
 ## On one core
 
 With a wave down, a column's last seven items never made a third of its nominal length, so they always waited for the relay's timer. A relay now sends as soon as it has all that its live members owe.

@@ -31,7 +31,7 @@ pub struct Ticks {
     cuts: Option<Height>,
     /// Whether that tick is for the block after the open one.
     is_ahead: bool,
-    /// Whether the last block left out batches of this lane, and the next leader has not been told.
+    /// Whether the last block left out batches of this lane. Each round then tells its next leader at once.
     has_leftovers: bool,
     /// Whether the last block committed before this lane's cut for it was due.
     is_overtaken: bool,
@@ -112,7 +112,7 @@ impl Ticks {
         }
         // Word that goes with a late lane's next cut would be late again. In a backlog, lanes are out
         // of step with the leader.
-        if std::mem::take(&mut self.has_leftovers) || self.cut >= open || cx.is_backlogged() {
+        if self.has_leftovers || self.cut >= open || cx.is_backlogged() {
             self.vouching.vouch(lane, self.cut, rounds, cx);
         }
         if self.cut == open {
