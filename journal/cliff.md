@@ -44,6 +44,22 @@ These are simulated by `keyturn-lab predict`, with lattice accounts. Each cell h
 
 With twice what the links carry (`overload --validators 36 --rate 5000 --mbit-s 150 --cores 2`, one seed, an earlier form), the p99 of what nodes held fell from 8.3 to 4.1 s. Pacing raised the rate from 2,476 to 2,752 a second.
 
+Those runs were made before [the cycle](cycle.md) was shortened. These are of the final form, beside 28cc2975, which has that work and none of this.
+
+| | 28cc2975 | Now | Now, with no pacing |
+|---|---|---|---|
+| Twice what the links carry, for 20 s: receipts a second | 2,548 | 3,217 | 2,722 |
+| The p99 of what nodes held, s | 8.1 | 4.1 | 3.7 |
+| Twice what the cores carry, from idle, on three seeds: receipts a second | 5,485; 6,473; 6,373 | 5,705; 6,642; 5,823 | |
+| The median of what nodes held, s | 1.7; 1.6; 1.7 | 1.4; 1.3; 1.1 | |
+| Its p99 | 3.5; 3.0; 2.9 | 3.4; 2.9; 2.4 | |
+| Seconds until waits are normal | 4; 4; 3 | 3; 2; 2 | |
+| Sent again by the client | 17; 13; 13% | 17; 14; 11% | |
+| The power cut above: the p99, s | 1.8; 2.1 | 2.0; 1.8 | |
+
+So the shorter cycle alone keeps that power cut off the cliff. **An overload still misses its aims of 2.5 s and 10%.** One that hits an idle network finds 16 MB on trust at every node.
+One run of real processes says nothing, since its load was up to 11 s late. None of this has run on separate machines.
+
 ## What failed
 
 The figures are the p99 of what nodes held in `overload --validators 6 --rate 11000`, on three seeds. We let the load begin at a third of that rate, which the scenario does not do.
