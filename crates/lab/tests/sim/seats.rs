@@ -239,6 +239,10 @@ fn seated_with_a_mark() -> Simulation {
 #[test]
 fn a_power_cut_needs_no_operator_though_a_record_is_still_marked_from_a_wipe() {
     let mut network = seated_with_a_mark();
+    // If only the machine that stays down had stored the claim, the wipe would be a second fault.
+    let claimed = network.height();
+    network.wait_for(|network| (1..4).any(|node| network.status(node).open_height > claimed));
+    assert!(network.status(3).record_lost);
     network.cut_power(0..4);
     network.start(1..4);
     network.run_until(network.height() + 3);

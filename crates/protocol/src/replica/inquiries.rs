@@ -66,7 +66,12 @@ impl Inquiries {
         }
         self.probe_for_twin(open, cx);
         let proved = self.unproved.extract_if(.., |_, held| held.report.open_height <= open);
-        proved.map(|(_, answer)| *answer).collect()
+        let proved = Vec::from_iter(proved.map(|(_, answer)| *answer));
+        if !proved.is_empty() && !cx.core.is_caught_up() {
+            // Their signers would be asked again before these are verified.
+            self.next = cx.fx.now + INQUIRE_EVERY;
+        }
+        proved
     }
 
     fn probe_for_twin(&mut self, open: Height, cx: &mut Context) {
