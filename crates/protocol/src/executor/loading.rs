@@ -5,9 +5,9 @@
 //! result, as it does a snapshot's. The work goes in slices, so that peers are asked meanwhile.
 
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
-use keyturn_chain::{Genesis, Header, Height, LogEntry, decode};
+use keyturn_chain::{Body, Genesis, Header, Height, LogEntry, decode};
 use keyturn_ledger::{Hashed, Rebuild, Redo, Remains, Restore, SnapshotError, State, StateSize};
 
 use super::applied_state::BlockLoad;
@@ -15,9 +15,11 @@ use super::logging::LogTip;
 use super::snapshots::{self, SinceFull, Snapshots};
 use super::{Chain, Failure, Stop};
 use crate::replica::FAR_BEHIND_BLOCKS;
-use keyturn_storage::Proofs;
+use keyturn_storage::{ChainWriter, Proofs};
+use rayon::prelude::*;
 
 const WORK_A_SLICE: u64 = 30_000;
+const MOST_BODIES_AT_ONCE: u64 = 4;
 /// With 10,000 payments in its window, a start gives its peers a moment to show what it has missed.
 const IN_USE_BYTES: u64 = 200_000;
 
@@ -281,21 +283,26 @@ impl Loading {
             if done >= WORK_A_SLICE {
                 return Ok(LoadStep::Going(Self { stage: Stage::StoredBodies(redo), ..self }));
             }
-            let height = redo.height().next();
-            // The state's root shows any damage in it.
-            let lean = keyturn_storage::unchecked_lean_body(&*chain.storage, height);
-            let body = lean.map_or_else(|| chain.storage.body(height), |body| Ok(Some(body)));
-            match body.map_err(damage_or_stop) {
-                Ok(Some(body)) => {
-                    self.logged.extend(redo.add(chain.header(height)?.round, &body));
-                    let work = self.last_block.insert(BlockLoad::of(&body)).work;
-                    if snapshots.count(work, redo.size()) {
-                        return self.take_snapshot(redo, chain, snapshots);
+            let first = redo.height().next();
+            let count = (rayon::current_num_threads() as u64).min(MOST_BODIES_AT_ONCE);
+            let heights = first.0..self.reach.stored_end().0.min(first.0 + count);
+            for body in read_bodies(&*chain.storage, heights) {
+                let height = redo.height().next();
+                match body.map_err(damage_or_stop) {
+                    Ok(Some(body)) => {
+                        self.logged.extend(redo.add(chain.header(height)?.round, &body));
+                        let work = self.last_block.insert(BlockLoad::of(&body)).work;
+                        if snapshots.count(work, redo.size()) {
+                            return self.take_snapshot(redo, chain, snapshots);
+                        }
+                        done += work;
                     }
-                    done += work;
+                    Ok(None) | Err(Failure::Lie(_)) => {
+                        self.reach = Reach::Stored(height);
+                        break;
+                    }
+                    Err(Failure::Stop(stop)) => return Err(stop),
                 }
-                Ok(None) | Err(Failure::Lie(_)) => self.reach = Reach::Stored(height),
-                Err(Failure::Stop(stop)) => return Err(stop),
             }
         }
         self.go_on(redo, chain)
@@ -335,6 +342,18 @@ impl Loading {
         let first = LogTip::of(&state).tree.size() - logged.len() as u64;
         chain.storage.references().append(first, &logged).map_err(Stop::References)?;
         Ok(Some(state))
+    }
+}
+
+/// Each on a core of its own. They are not checked, since the state's root shows any damage.
+fn read_bodies(storage: &dyn ChainWriter, heights: Range<u64>) -> Vec<io::Result<Option<Body>>> {
+    let read = |height| {
+        let lean = keyturn_storage::unchecked_lean_body(storage, Height(height));
+        lean.map_or_else(|| storage.body(Height(height)), |body| Ok(Some(body)))
+    };
+    match heights.end - heights.start {
+        1 => heights.map(read).collect(),
+        _ => heights.into_par_iter().map(read).collect(),
     }
 }
 
