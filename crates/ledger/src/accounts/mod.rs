@@ -28,7 +28,7 @@ pub use long_keys::is_disk_fault;
 pub(crate) use long_keys::{KeyName, LongKeys};
 pub(crate) use pages::Pages;
 pub(crate) use record::{Leaf, Record, View};
-pub(crate) use tree::{GROUP_ACCOUNTS, Patch, Subtree, blank_tree, group_roots};
+pub(crate) use tree::{GROUP_ACCOUNTS, Patch, Subtree, group_roots};
 use tree::{Group, group_of};
 pub(crate) use widths::{ACCOUNT_OVERHEAD_BYTES, KeyWidths, STRETCH_ACCOUNTS};
 pub(crate) use written::Written;

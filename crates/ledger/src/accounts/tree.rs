@@ -44,21 +44,10 @@ pub fn path(tree: &Levels, records: &Pages, widths: &KeyWidths, number: u32) -> 
     [within, tree.path(group as usize)].concat()
 }
 
-/// Cores share the first touch of its memory.
-fn blank_level(len: usize) -> Vec<Hash> {
-    parallel::map(&vec![(); len], |()| Hash::default())
-}
-
-/// Room for the tree over so many accounts.
-pub fn blank_tree(accounts: u32) -> Levels {
-    let groups = blank_level(accounts.div_ceil(GROUP_ACCOUNTS) as usize);
-    Levels::built_by(groups, |below| blank_level(below.len().div_ceil(2)))
-}
-
-/// The tree over all `records`. Cores share each level.
+/// The tree over all `records`. Cores share each level, and the first touch of its memory too.
 pub fn whole(records: &Pages, widths: &KeyWidths) -> Levels {
     let level = |len: usize, hash: &(dyn Fn(Range<usize>) -> Vec<Hash> + Sync)| {
-        let mut level = blank_level(len);
+        let mut level = parallel::map(&vec![(); len], |()| Hash::default());
         let jobs = (0..).step_by(ITEMS_A_JOB).zip(level.chunks_mut(ITEMS_A_JOB)).collect();
         parallel::for_each(len, jobs, |(first, some): (usize, &mut [Hash])| {
             some.copy_from_slice(&hash(first..first + some.len()));

@@ -13,7 +13,9 @@ use keyturn_governance::{KeyChunk, UsedKeys};
 use super::freeze::encode_runs;
 use super::manifest::Point;
 use super::{HeldRuns, KeySource, ListReader, Manifest, SnapshotError, encode_list};
-use crate::accounts::{Accounts, KeyStore, Pages, Subtree, View, Written, blank_tree, group_roots};
+use crate::accounts::{
+    Accounts, GROUP_ACCOUNTS, KeyStore, Pages, Subtree, View, Written, group_roots,
+};
 use crate::holds::{Holds, Page};
 use crate::references::{References, Run, RunDigest};
 use crate::{AllocationError, Redo, State, parallel};
@@ -21,8 +23,6 @@ use crate::{AllocationError, Redo, State, parallel};
 /// A load takes so many chunks for each core at a time, or so great a part of all if that is more.
 const CHUNKS_A_CORE: usize = 8;
 const MOST_SLICES: usize = 256;
-/// Later bodies change few of so many accounts, so they are hashed while the disk reads on.
-const HASHED_AT_ONCE: u32 = 1 << 22;
 
 /// A manifest that was checked, and the chunks so far. A bad chunk costs nothing but itself.
 #[derive(Debug)]
@@ -36,7 +36,6 @@ pub struct Restore {
     holds: Vec<Option<Vec<Arc<Page>>>>,
     registers: Vec<Option<Vec<Row>>>,
     checks_accounts: bool,
-    checks_keys: bool,
     key_store: Option<Arc<KeyStore>>,
     keys_fit_memory: bool,
     earlier: Option<Remains>,
@@ -82,7 +81,6 @@ impl Restore {
             references,
             keys,
             checks_accounts: true,
-            checks_keys: true,
             key_store: None,
             keys_fit_memory: true,
             earlier: None,
@@ -95,15 +93,11 @@ impl Restore {
         Self { keys_fit_memory: store.fits_memory(bytes), key_store: Some(store), ..self }
     }
 
-    /// Leaves the hashing of a small state's accounts to the end of [`Self::into_redo`]'s work, so that those which
+    /// Leaves the hashing of accounts to the end of [`Self::into_redo`]'s work, so that those which
     /// later bodies change are hashed only once. A wrong chunk then fails there, and is not named.
     /// If the memory has no room for all long keys, none is read until it is used.
     pub fn deferring_checks(self) -> Self {
-        Self {
-            checks_accounts: self.manifest.accounts >= HASHED_AT_ONCE,
-            checks_keys: false,
-            ..self
-        }
+        Self { checks_accounts: false, ..self }
     }
 
     /// Fills each chunk whose references an `earlier` state has, and says which. That state need not be
@@ -218,9 +212,7 @@ impl Restore {
                 let (subtree, kept) = &mut self.accounts[index as usize];
                 *kept = Some(records);
                 if let Some(levels) = levels {
-                    if self.tree.size() == 0 {
-                        self.tree = blank_tree(self.manifest.accounts);
-                    }
+                    self.tree.resize(self.manifest.accounts.div_ceil(GROUP_ACCOUNTS) as usize);
                     subtree.copy_into(&mut self.tree, &levels);
                 }
             }
@@ -260,7 +252,7 @@ impl Restore {
     }
 
     pub(super) fn key_source(&self) -> KeySource<'_> {
-        Some((self.key_store.as_deref()?, self.checks_keys || self.keys_fit_memory))
+        Some((self.key_store.as_deref()?, self.checks_accounts || self.keys_fit_memory))
     }
 
     fn add_from(&mut self, index: u32, chunk: &[u8], is_own: bool) -> Result<(), SnapshotError> {
@@ -291,7 +283,7 @@ impl Restore {
     /// # Panics
     /// If checks were [deferred](Self::deferring_checks).
     pub fn finish(self) -> Result<State, SnapshotError> {
-        assert!(self.checks_keys, "only a redo can prove this state");
+        assert!(self.checks_accounts, "only a redo can prove this state");
         self.assemble(Written::default())
     }
 

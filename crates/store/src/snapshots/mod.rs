@@ -36,7 +36,7 @@ const KEPT: usize = 2;
 const KEPT_WHILE_SERVED: usize = 2;
 const SERVED_FOR: Duration = Duration::from_secs(60);
 /// How far the disk works ahead of a load.
-const PARTS_AHEAD: u32 = 32;
+const PARTS_AHEAD: u32 = 8;
 /// A part that goes around the cache costs a sync of its own, which a shorter one is not worth.
 const MIN_UNCACHED_BYTES: usize = 256 << 10;
 /// Is added to the key of a part that names keys, so that release 0.3 neither loads nor serves it.
