@@ -61,6 +61,7 @@ pub(crate) struct Intent {
     pub amount: Option<Amount>,
     pub receiver: Option<AccountId>,
     pub reach: Reach,
+    pub has_mailbox: bool,
     /// The accounts that its agent has, or has had.
     pub accounts: Vec<AccountId>,
     /// The accounts for which a memo would name the same agent.
@@ -97,9 +98,9 @@ impl Instruction {
         own.into_iter().chain(self.delivery.as_ref().map(|it| it.deadline)).min()
     }
 
-    /// Whether its bank has a mailbox.
+    /// Whether any account that its bank has, or has had, has a mailbox.
     pub fn is_interbank(&self) -> bool {
-        self.intent.reach != Reach::Direct
+        self.intent.has_mailbox
     }
 
     /// The hold that the order `id` of `sender` asks for, if that is this transaction as a credit transfer.

@@ -92,6 +92,7 @@ impl Scheme<'_> {
             let (old_mark, claimed) = (old_mark_of(fields), by_id.and_then(|it| it.claimed()));
             let mut spellings = by_id.map(|it| it.other_spellings()).unwrap_or_default();
             spellings.retain(|it| Some(*it) != claimed);
+            let accounts = self.directory.accounts_ever(&agent);
             Instruction {
                 text,
                 reference,
@@ -108,7 +109,10 @@ impl Scheme<'_> {
                 objection: None,
                 intent: Intent {
                     reach,
-                    accounts: self.directory.accounts_ever(&agent),
+                    has_mailbox: accounts
+                        .iter()
+                        .any(|it| self.directory.reach(it) != Reach::Direct),
+                    accounts,
                     namesakes: self.directory.namesakes(&agent),
                     summary,
                     old_mark,

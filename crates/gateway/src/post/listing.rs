@@ -8,14 +8,19 @@ use keyturn_api::OutcomeKind;
 use keyturn_chain::{Entry, Height, Outcome, Role};
 use keyturn_client::{Cursor, Error};
 use keyturn_iso20022::{Ids, Kind, Reported, Statement, Status, write_report};
+use rayon::prelude::*;
 
 use super::feed::end_in;
-use super::{Block, MessageId, Post, Reader, USUAL_TRANSFER, commitment, proved};
+use super::{Block, Letters, MessageId, Once, Post, Reader, USUAL_TRANSFER, commitment, proved};
 use crate::wire::InboxMessage;
 
 /// An answer takes no further message once it has this many, or this many bytes of XML.
-const ENOUGH_MESSAGES: usize = 1000;
-const ENOUGH_BYTES: usize = 4 << 20;
+const ENOUGH_MESSAGES: usize = 10_000;
+const ENOUGH_BYTES: usize = 8 << 20;
+/// Letters are opened on all cores, this many at a time. One thread lists under 2,000 a second.
+const LETTERS_AT_ONCE: usize = 128;
+/// So few are not worth handing to other threads.
+const FEW_LETTERS: usize = 4;
 const BLOCKS_AT_ONCE: usize = 8;
 /// What stands for a payment with no message.
 const STATEMENT: &str = "camt.053";
@@ -58,7 +63,9 @@ impl Post {
         while let Some((block, letters)) = blocks.next().await {
             let is_listed =
                 |it: &&Entry| it.role != Role::Debtor && (it.height, it.position) >= (start, from);
-            for entry in block.entries.iter().filter(is_listed) {
+            let entries = Vec::from_iter(block.entries.iter().filter(is_listed));
+            let mut opened = Vec::new().into_iter();
+            for (place, &entry) in entries.iter().enumerate() {
                 let stop = |why| Some((block.before, entry.position, why));
                 if messages.len() >= ENOUGH_MESSAGES || bytes >= ENOUGH_BYTES {
                     return Listed { messages, rest: stop(Stop::Full) };
@@ -67,15 +74,12 @@ impl Post {
                 let bare = InboxMessage::of(id, entry, block.time_ms);
                 let message = match letters.clone().filter(|_| commitment(entry).is_some()) {
                     Some(letters) => letters.map(|letters| {
-                        Some(match self.read(&letters, entry, reader) {
-                            Ok((it, _)) => InboxMessage {
-                                kind: it.kind().name().to_owned(),
-                                sent_as: Some(it.sent_as().to_owned()),
-                                xml: Some(it.write(id.0)),
-                                ..bare.clone()
-                            },
-                            Err(problem) => InboxMessage { problem: Some(problem), ..bare.clone() },
-                        })
+                        if opened.len() == 0 {
+                            opened = self
+                                .open_next(&letters, &entries[place..], block.time_ms, reader)
+                                .into_iter();
+                        }
+                        opened.next()
                     }),
                     None => self.without_letter(entry, block.time_ms, bare.clone(), reader).await,
                 };
@@ -95,6 +99,35 @@ impl Post {
             }
         }
         Listed { messages, rest: None }
+    }
+
+    /// The first few of the `entries` that have letters.
+    fn open_next(
+        &self,
+        letters: &Once<Letters>,
+        entries: &[&Entry],
+        time_ms: u64,
+        reader: &Reader,
+    ) -> Vec<InboxMessage> {
+        let next =
+            entries.iter().copied().filter(|it| commitment(it).is_some()).take(LETTERS_AT_ONCE);
+        let open = |entry: &Entry| {
+            let id = self.id_of(entry);
+            let bare = InboxMessage::of(id, entry, time_ms);
+            match self.read(letters, entry, reader) {
+                Ok((it, _)) => InboxMessage {
+                    kind: it.kind().name().to_owned(),
+                    sent_as: Some(it.sent_as().to_owned()),
+                    xml: Some(it.write(id.0)),
+                    ..bare
+                },
+                Err(problem) => InboxMessage { problem: Some(problem), ..bare },
+            }
+        };
+        match Vec::from_iter(next) {
+            few if few.len() <= FEW_LETTERS => few.into_iter().map(open).collect(),
+            many => tokio::task::block_in_place(|| many.into_par_iter().map(open).collect()),
+        }
     }
 
     /// The end of a credit transfer, or a payment with no message. Other holds are not listed.

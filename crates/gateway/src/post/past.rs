@@ -31,12 +31,13 @@ pub(super) fn note_holds(holds: &Mutex<Recent<(AccountId, Reference), Entry>>, e
 }
 
 fn is_lasting_hold(entry: &Entry) -> bool {
-    (entry.role, entry.outcome) == (Role::Creditor, Outcome::Held) && entry.details.is_none()
+    (entry.role, entry.outcome) == (Role::Creditor, Outcome::Held)
+        && entry.details.created.is_none()
 }
 
 fn is_ended_by(hold: &Entry, end: &Entry) -> bool {
-    (hold.counterparty, hold.reference) == (end.counterparty, end.reference)
-        && is_lasting_hold(hold)
+    let named = |it: &Entry| (it.counterparty, it.reference, it.details.clone());
+    is_lasting_hold(hold) && named(hold) == named(end)
 }
 
 impl Post {
@@ -119,15 +120,17 @@ impl Post {
         entry: &Entry,
         since: Height,
     ) -> Result<Option<Entry>, Error> {
-        let may_be_end = matches!(entry.role, Role::Receiver | Role::Creditor)
-            && entry.outcome != Outcome::Held
-            && entry.details.is_none()
-            && commitment(entry).is_none();
+        // A hold with a message and a memo has a problem, so it ends unpaid.
+        let may_be_end = match entry.role {
+            Role::Creditor => entry.outcome != Outcome::Held && entry.details.created.is_none(),
+            Role::Receiver => entry.details.is_none() && commitment(entry).is_none(),
+            _ => false,
+        };
         if !may_be_end || entry.height < since {
             return Ok(None);
         }
         let known = self.holds.lock().get(&(entry.counterparty, entry.reference));
-        let hold = match (known, entry.outcome) {
+        let hold = match (known.filter(|it| is_ended_by(it, entry)), entry.outcome) {
             (Some(hold), _) => Some(hold),
             (None, Outcome::Expired) => self.expired_hold(entry, since).await?,
             (None, Outcome::Settled) if !self.is_own_acceptance(entry).await? => None,

@@ -19,7 +19,7 @@ use crate::{App, cursor, paths};
 
 const MAX_WAIT: Duration = Duration::from_secs(30);
 /// A caller that is behind gets an answer once this many entries are read, or after this long.
-const ENOUGH_ENTRIES: usize = 2000;
+const ENOUGH_ENTRIES: usize = 10_000;
 const ENOUGH_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Deserialize, IntoParams)]

@@ -332,3 +332,15 @@ fn both_banks_end_with_the_ledgers_status_on_seed_1() {
 fn both_banks_end_with_the_ledgers_status_on_seed_2() {
     both_banks_end_with_the_ledgers_status(2);
 }
+
+/// It forges a hold with a memo.
+#[test]
+fn both_banks_end_with_the_ledgers_status_on_seed_3() {
+    both_banks_end_with_the_ledgers_status(3);
+}
+
+/// It has resends after a lost secret, while their bank is not listed.
+#[test]
+fn both_banks_end_with_the_ledgers_status_on_seed_6() {
+    both_banks_end_with_the_ledgers_status(6);
+}

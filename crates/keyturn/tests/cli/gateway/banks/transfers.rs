@@ -112,7 +112,7 @@ fn a_cursor_within_a_block_misses_and_repeats_nothing_and_one_report_answers_all
     // Each is so long that few fill an answer, and packs so well that all fit one dispatch.
     let long = format!(
         "<SplmtryData><Envlp><a>{}</a></Envlp></SplmtryData></CdtTrfTxInf>",
-        "a".repeat(100_000)
+        "a".repeat(120_000)
     );
     let xml =
         transfers(&Vec::from_iter((0..100).map(|it| (it, "1")))).replace("</CdtTrfTxInf>", &long);
