@@ -52,3 +52,39 @@ A disclosure has the content that was hashed, and not the document. With the doc
 
 A return's reference derives from the payment's, which its receiver must check. So a return with no UETR gets that reference as `OrgnlClrSysRef`.
 A second return of a payment gets a conflict and not `RJCT`: it may be a mended resend of the first, whose customer must not be credited again.
+
+## Measured
+
+All runs have blocks of 500 ms, so a credit transfer cannot take much less than 0.75 s on average. Each is a single run of `load --credit-transfers`, from the pacs.008 to its status.
+On one machine, everything shared eight cores beside other work.
+
+| One machine | Transfers a second | Median | p99 | Gateways' processor time for one, both ends |
+|---|---|---|---|---|
+| 5 gateways, 1 validator | 1,000 | 0.80 s | 1.05 s | 1.13 ms |
+| | 3,000 | 0.83 s | 1.08 s | 0.83 ms |
+| | 5,000 | 0.86 s | 1.12 s | 0.71 ms |
+| 8 gateways, 1 validator | 8,000 | 1.72 s | 2.89 s | 0.71 ms |
+| | 10,000 | 1.84 s | 3.94 s | 0.60 ms |
+| 4 gateways, and all answer, twice | 1,500 | 0.85 s, 0.84 s | 1.10 s, 1.09 s | |
+| The same, and a quarter goes to a silent bank. The others' | 1,500 | 0.84 s, 0.82 s | 1.10 s, 1.08 s | |
+| 40 gateways, 4 validators, a clean stop, a kill and a power loss | 2,000 | 0.89 s | 1.29 s, and 1.54 s in the worst ten seconds | |
+
+The profile is flat. Reading XML takes a fifth, packing 7%, and HTTP about a fifth.
+
+**The first run on 150 machines missed the aim.** At 10,000 a second the median was 2.15 s and the p99 8.4 s, and 13% expired. Nothing was lost.
+All of that was one bank's. It got about 1,300 a second, and its reader listed 900, on one thread. Of its 60,500 answers only 12,100 came in time.
+We had taken the listing for cheap, since five local gateways put many letters in each envelope. With 40, most letters have an encapsulation of their own.
+The inbox now opens letters on all cores, and an answer has up to 10,000 messages in place of 1,000. That change has not been measured yet.
+
+In that run one order took 0.85 s in the network, and a credit transfer takes two. So even with no backlog its median will be near 2 s.
+
+## What remains
+
+- An inbox that falls more than 7 s behind lists only transfers that have already expired, until its load falls. The payers do not slow down, since a silent bank looks the same to them.
+- A transfer took 2.2 KB in the network, over twice what full envelopes would take. Fewer and larger dispatches, or a context that lasts for many blocks, would save that.
+
+## How it is checked
+
+The seeded test draws kills, halts, keys, changes of the register, a lying node and forgeries around the raise to version 7. Its first two seeds passed at once, and twelve more found two faults: the end of a forged hold with a memo was not listed, and a resend that did not match got `CNOR` in place of a conflict.
+The fuzz target `letters` holds that whatever one gateway seals passes the other's checks. It found nothing in 2.9 million inputs.
+A letter that was sealed from the specification alone, with Python's `cryptography`, pins the scheme.
