@@ -196,6 +196,10 @@ fn mends_unreadable(files: &[&str]) {
     let is_whole =
         |now: &Status| now.caught_up && now.height > Height(25) && now.history_gaps.is_empty();
     await_status(&node, "it has all", is_whole);
+    // Upkeep writes some caches in its own time.
+    for name in files {
+        until(&format!("it has {name}"), || sandbox.path("sick/data").join(name).exists());
+    }
     stop_home(&sandbox, "sick");
     let is_sound = files.iter().map(|name| {
         // The link keeps a new file from getting the same number.
