@@ -86,7 +86,6 @@ pub struct Process {
     pub unstored: Option<Arc<Tip>>,
     /// The committees by whose keys it proves itself and knows its peers.
     pub committees: Vec<Committee>,
-    /// When its open height began, which may be before the last block was stored.
     pub advanced_at: Duration,
     /// The process that restarted into this one.
     pub before: Option<Standstill>,
@@ -98,20 +97,6 @@ pub struct Process {
     pub is_overruled: bool,
     /// The turns in a row that the replica asked for with no wait and no input.
     pub idle_turns: u32,
-}
-
-impl Process {
-    pub fn open_height(&self) -> Height {
-        self.unstored.as_ref().map_or(self.height, |tip| tip.height).next()
-    }
-
-    /// Its executor has announced the block at `tip`, stored or not.
-    pub fn open_after(&mut self, tip: Height, now: Duration) {
-        if tip >= self.open_height() {
-            self.advanced_at = Standstill::since(self.before, tip).unwrap_or(now);
-            self.stalled_with = Group::default();
-        }
-    }
 }
 
 /// Where a process stood when it restarted by itself.

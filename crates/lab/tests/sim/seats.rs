@@ -207,7 +207,7 @@ fn power_cuts_of_all_need_no_operator_wherever_the_claims_have_got() {
 }
 
 #[test]
-fn a_stall_counts_from_the_opening_of_a_height_whose_parent_is_slow_to_sync() {
+fn a_slow_sync_of_the_last_block_is_no_part_of_a_stall() {
     for sync_ms in [1500, 4000] {
         let mut network = seated(1);
         network.impose(without_notices_of(3));
