@@ -1,4 +1,4 @@
-"""Holds each test that the guarantees name to a function in the sources."""
+"""Holds each test or function that the docs name to one in the sources."""
 
 import re
 from pathlib import Path
@@ -15,3 +15,11 @@ def test_every_test_that_the_guarantees_name_exists() -> None:
     named = set(NAMED.findall((REPOSITORY / "docs/guarantees.md").read_text()))
     assert len(named) > 100
     assert sorted(named - defined) == []
+
+
+def test_every_function_on_a_payments_way_is_in_its_linked_file() -> None:
+    page = REPOSITORY / "docs/one-payment.md"
+    links = re.findall(r"\[`(?:\w+::)?(\w+)`\]\((\S+?\.rs)\)", page.read_text())
+    assert len(links) > 20
+    for name, path in links:
+        assert re.search(rf"\bfn {name}\b", (page.parent / path).read_text()), f"{name} in {path}"
