@@ -21,7 +21,7 @@ use rayon::prelude::*;
 const WORK_A_SLICE: u64 = 30_000;
 const MOST_BODIES_AT_ONCE: u64 = 4;
 /// With 10,000 payments in its window, a start gives its peers a moment to show what it has missed.
-const IN_USE_BYTES: u64 = 200_000;
+pub(super) const IN_USE_BYTES: u64 = 200_000;
 
 pub(super) struct Loading {
     /// The height of the snapshot, or of the increment.

@@ -10,7 +10,7 @@ use keyturn_protocol::sync::{Ask, Reply, Response};
 use keyturn_storage::{ChainReader, ChainWriter, MemoryChain};
 
 use crate::network::{Network, account, settings};
-use crate::node::{Node, ROUND_TRIP};
+use crate::node::{Node, ROUND_TRIP, peer};
 use crate::references::paying;
 
 const PAYMENTS: u64 = 12_000;
@@ -62,6 +62,18 @@ fn a_start_that_is_quicker_than_its_links_still_redoes_what_it_missed_and_does_n
     assert_eq!((node.tips.len(), node.committed.len()), (1, 0));
     let mut alone = Node::open(&CHAIN.genesis, source().backup(), Settings::default());
     assert!(alone.catch_up_with(source()) <= Duration::from_millis(500));
+}
+
+#[test]
+fn a_start_whose_first_link_closes_at_once_waits_for_the_next() {
+    let mut node = Node::open(&CHAIN.genesis, CHAIN.disks[7].backup(), Settings::default());
+    node.link_with(source(), TIP, |it| (!matches!(it.reply, Reply::Bodies(_))).then_some(it));
+    node.run_until(|node| node.disk.extent().headers == TIP);
+    node.tell(Task::PeerGone(peer(0)));
+    node.run_for(ROUND_TRIP);
+    node.link(source());
+    node.catch_up_with(source());
+    assert_eq!((node.tips.len(), node.committed.len()), (1, 0));
 }
 
 #[test]

@@ -11,6 +11,7 @@ use super::{Detour, Fetcher};
 use crate::executor::applied_state::BlockLoad;
 use crate::executor::fetch::fetched::Offered;
 use crate::executor::fetch::snapshot;
+use crate::executor::loading::IN_USE_BYTES;
 use crate::executor::{AppliedState, BLOCK_WORK, Chain, Failure, StartStep, Stop};
 use crate::sync::Ask;
 
@@ -182,7 +183,7 @@ impl Fetcher {
         applied_state: &mut AppliedState,
     ) -> Result<bool, Stop> {
         let mut work = 0;
-        while let Some((height, _)) = applied_state.awaits_after()
+        while let Some((height, size)) = applied_state.awaits_after()
             && (self.may_leave_its_load(applied_state)
                 || !self.is_snapshot_offered(chain, applied_state))
         {
@@ -194,7 +195,14 @@ impl Fetcher {
                 }
                 None if self.bodies.length_of(height.next()).is_some() => return Ok(false),
                 None if applied_state.has_loaded_enough() => break,
-                None if self.peers.sources().all(|(_, source)| source.claim <= height) => break,
+                None if self.peers.sources().all(|(_, source)| source.claim <= height) => {
+                    // Its first links may be yet to come, or be made anew under a later committee.
+                    let now = self.peers.now();
+                    let is_early = |until: &_| now < *until && size.reference_bytes >= IN_USE_BYTES;
+                    let Some(until) = self.awaits_headers_until.filter(is_early) else { break };
+                    self.peers.wake_by(until);
+                    return Ok(false);
+                }
                 None if self.is_stuck(chain, applied_state) => break,
                 None => return Ok(false),
             }
