@@ -75,6 +75,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [lean-bodies](lean-bodies.md) | A node catches up without long signatures, and fetches them once it votes |
 | [sync](sync.md), [past](past.md), [increments](increments.md) | A node catches up by evidence, votes first, and checks the past afterwards |
 | [catching-up](catching-up.md), [serving-history](serving-history.md) | Bodies come packed and from near peers, and are hashed ahead of their turn |
+| [returning](returning.md) | Where a return's seconds go, and why it slowed the others |
 | [recent-references](recent-references.md) | Snapshots share the last window's references, which are written once |
 | [damage](damage.md), [idle-disk](idle-disk.md) | A start deletes nothing that a crash cannot explain, and an idle node tests its disk |
 | [archive](archive.md) | History lives in an object store, with indexes that prove absence |

@@ -59,6 +59,4 @@ So with a small state and slow cores, the choice by bytes may be the slower one.
 
 ## What is left
 
-- A start whose state loads before the first headers come, in under 0.7 s at 80 ms, replays block by block and does not redo.
-- Settling has since become [quicker](draft-to-vote.md). The index still reads each redone body back, and took as much processor time as the executor.
-- A state of 100 million accounts loads as it did.
+[Where a return's seconds go](returning.md) has the runs on 150 machines, and what followed from them.

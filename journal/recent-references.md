@@ -21,4 +21,7 @@ A snapshot that is set aside makes the next one compare every run with its frame
 **The load.** One thread used to decode and hash all chunks of references, and to sort them for the index. All cores do that now. Its gain has not been measured.
 
 **Left.** Snapshots are still spaced by the size with the references, so that all releases take them at the same heights. A start therefore redoes 18 s of its own bodies on average under such a load.
-A node that fetches a snapshot also fetches the runs that it has.
+
+**A peer's snapshot.** A node that gives up its state for one keeps its runs and their index, and asks only for the chunks that it lacks. The manifest has each run's hash, so that state need not be proved.
+So with a full window a snapshot costs the accounts and 20 bytes for each missed payment, and the choice between it and the bodies no longer counts the references. A download shares its runs too, so a wiped node writes them once.
+Tests show that it works, and no run has measured it. A wiped node still needs the whole window, which takes 10 s of a link of 1 Gbit/s at 100,000 payments a second. That was not timed beside release 0.4.1.

@@ -13,7 +13,7 @@ TCP fills the line's queue, and their votes and batches wait in it.
 
 ## Yielding
 
-The commit "Let history yield to a line's other traffic" is not part of the product yet. Its rate starts at 64 KiB a tick and doubles. Two pongs in a row that are over 25 ms late cut it by up to half, and from then on it grows by an eighth. It never falls below 1.3 Mbit/s, so a queue that others keep full starves nobody.
+The commit 72471f94 has it, and c1a62954 took it out again. Its rate starts at 64 KiB a tick and doubles. Two pongs in a row that are over 25 ms late cut it by up to half, and from then on it grows by an eighth. It never falls below 1.3 Mbit/s, so a queue that others keep full starves nobody.
 
 **It needed a second change.** Answers now wait on their links, and the links of a node close when they hold about 80 MB in all. So the server reads a peer's next answer only once the earlier ones have nearly left.
 
