@@ -119,11 +119,19 @@ impl Subject {
         if path == home.config_path() && home.config().is_ok() {
             return Ok(());
         }
-        let before = files(home.dir());
+        let mut before = files(home.dir());
         let mut node = Running::start(&self.sandbox, home);
         let outcome = self.watch(&mut node, file, peer.is_some());
         drop(node);
-        outcome.and_then(|()| require_nothing_deleted(&before, &files(home.dir())))
+        let after = files(home.dir());
+        // A follower moves the record's batches into the record. A validator must keep each of their
+        // files until it takes its turn for a new height, as for the claim of the seat.
+        let is_used_again =
+            |path: &PathBuf| after.get(path).and_then(|it| first_write(it)) > Some(self.tip);
+        before.retain(|path, _| {
+            !(path.starts_with("data/signing.batches") && (peer.is_some() || is_used_again(path)))
+        });
+        outcome.and_then(|()| require_nothing_deleted(&before, &after))
     }
 
     /// Waits until the node is whole, or has said what is wrong.
@@ -163,16 +171,19 @@ impl Subject {
     }
 }
 
+/// The height at which a file of batches was last begun. The frame on its second page starts with that.
+fn first_write(batches: &[u8]) -> Option<Height> {
+    Some(Height(u64::from_le_bytes(*batches.get(4096..)?.first_chunk()?)))
+}
+
 /// Every intact frame of history, and every key, must still be in its file or in one set aside.
 fn require_nothing_deleted(
     before: &BTreeMap<PathBuf, Vec<u8>>,
     after: &BTreeMap<PathBuf, Vec<u8>>,
 ) -> Result<(), String> {
     for (path, bytes) in before {
-        // The index, the record's batches and the small files in `data/` are written anew at a start.
-        let is_derived =
-            ["data/index", "data/signing.batches"].iter().any(|it| path.starts_with(it));
-        if is_derived || path.parent() == Some(Path::new("data")) {
+        // The index and the small files in `data/` are written anew from what the others hold.
+        if path.starts_with("data/index") || path.parent() == Some(Path::new("data")) {
             continue;
         }
         let name = path.to_str().unwrap();
