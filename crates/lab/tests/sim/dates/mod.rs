@@ -72,7 +72,9 @@ fn skip_wrong_leaders(offset_ms: i64) -> Duration {
 
 #[test]
 fn leaders_that_put_their_wrong_clocks_forward_are_skipped() {
-    _ = [DAY_MS, -DAY_MS].map(skip_wrong_leaders);
+    let times = [DAY_MS, -DAY_MS].map(skip_wrong_leaders);
+    // This keeps the known limit below from getting worse.
+    assert!(times.iter().all(|it| *it < seconds(210)), "they took {times:?}");
 }
 
 #[test]
