@@ -34,6 +34,17 @@ fn import(sandbox: &Sandbox, from: &str, to: &str) {
     sandbox.ok(&format!("key import --home {to} {}", key.path.display()));
 }
 
+/// Gives the old machine the list of its keys that release 0.4.1 would have left, or sees that it has none.
+fn list_own_keys_if(has_list: bool, net: &Localnet) {
+    let home = net.home(3);
+    let list = KnownKeys::beside(&home.data_dir());
+    if has_list {
+        let keys = home.keys().unwrap().list().unwrap();
+        list.add(&Vec::from_iter(keys.iter().map(|it| it.secret.public().fingerprint()))).unwrap();
+    }
+    assert_eq!(!list.read().is_empty(), has_list);
+}
+
 fn activate(sandbox: &Sandbox, net: &Localnet, change: &str) {
     let proposal = pass(sandbox, 1..3, change);
     let node = &net.network.validators[0].api;
@@ -48,12 +59,9 @@ fn a_record_does_not_vouch_for_an_imported_key_that_another_machine_reported_rea
 fn import_a_key_that_another_machine_reports(has_list: bool) {
     let sandbox = Sandbox::new();
     let net = with_new_keys(&sandbox, NEW);
-    // As at an upgrade, it begins its list with both keys at hand.
     net.stop(&[3]).unwrap();
+    list_own_keys_if(has_list, &net);
     import(&sandbox, NEW, OLD);
-    if !has_list {
-        _ = fs::remove_file(KnownKeys::beside(&net.home(3).data_dir()).0);
-    }
     start_until_voting(&net);
     wait_blocks(&net, 3, 30);
     net.kill(&[3]).unwrap();
@@ -122,12 +130,9 @@ fn take_the_seat_with_imported_keys(has_list: bool) {
     let sandbox = Sandbox::new();
     let net = with_new_keys(&sandbox, NEW);
     net.kill(&[3]).unwrap();
+    list_own_keys_if(has_list, &net);
     fs::remove_dir_all(sandbox.path("net/node3/keys")).unwrap();
     import(&sandbox, NEW, OLD);
-    // Earlier releases kept no list.
-    if !has_list {
-        _ = fs::remove_file(KnownKeys::beside(&net.home(3).data_dir()).0);
-    }
     net.start(&[3]).unwrap();
     activate(&sandbox, &net, REPLACE);
     until("it votes", || reason(&net, 3).is_none());
