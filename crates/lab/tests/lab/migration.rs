@@ -1,5 +1,6 @@
 //! The migration benchmark at a small size, on loopback.
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 use std::time::UNIX_EPOCH;
@@ -74,6 +75,12 @@ impl Apart {
         fs::write(file("validators"), validators).unwrap();
         fs::write(file("clients"), "127.0.0.5\n127.0.0.6\n").unwrap();
         std::os::unix::fs::symlink(Path::new(LAB).parent().unwrap(), file("programs")).unwrap();
+        // Under `--keyturn patient`, no credit transfer expires because the machine is slow.
+        let keyturn = Path::new(LAB).with_file_name("keyturn");
+        let patience = r#"[ "$1 $2" = "--json gateway" ] && set -- "$@" --answer-within 600"#;
+        let patient = format!("#!/bin/sh\n{patience}\nexec '{}' \"$@\"\n", keyturn.display());
+        fs::write(file("patient"), patient).unwrap();
+        fs::set_permissions(file("patient"), PermissionsExt::from_mode(0o755)).unwrap();
         let prepare = format!(
             "prepare --dir run --validators validators --clients clients --programs programs --seed 1 \
          --base-port {} --suite lattice --accounts 20 --rate 20 --seconds 8 \
@@ -145,24 +152,18 @@ fn the_script_for_separate_machines_tells_where_the_time_of_gateways_goes() {
 
 #[test]
 fn the_script_for_separate_machines_judges_credit_transfers_between_two_clients_banks() {
-    let (_apart, report) = Apart::run("--credit-transfers");
+    let (_apart, report) = Apart::run("--credit-transfers --keyturn patient");
     let count = |figure: &str| report[figure].as_u64().expect(figure);
-    // A slow machine may let some expire. The judge has held each status to the chain.
-    assert_eq!(
-        (count("settled") + count("rejected"), count("wrong_balances")),
-        (160, 0),
-        "{report}"
-    );
-    assert!(count("settled") > 0, "{report}");
+    assert_eq!(["settled", "rejected", "wrong_balances"].map(count), [160, 0, 0], "{report}");
 }
 
 #[test]
 #[ignore = "needs openssl"]
 fn the_script_for_separate_machines_runs_a_closed_network_of_banks_over_tls() {
-    let (apart, report) = Apart::run("--closed --credit-transfers");
+    let (apart, report) = Apart::run("--closed --credit-transfers --keyturn patient");
     let count = |figure: &str| report[figure].as_u64().expect(figure);
-    assert_eq!((count("settled") + count("rejected"), count("wrong_balances")), (160, 0));
-    assert!(count("settled") > 0 && report["waves"][0]["returned"] == 1, "{report}");
+    assert_eq!(["settled", "rejected", "wrong_balances"].map(count), [160, 0, 0], "{report}");
+    assert_eq!(report["waves"][0]["returned"], 1, "{report}");
     let samples = fs::read_to_string(apart.0.path().join("results/1/samples.jsonl")).unwrap();
     assert!(samples.contains("keyturn_"), "it has read the node's metrics");
 }
