@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keyturn_chain::Height;
-use keyturn_lab::sim::{Effect, Rule, Setup, Simulation};
+use keyturn_lab::sim::{Effect, Kind, Rule, Setup, Simulation};
 use keyturn_protocol::Standing;
 
 use super::known_limits::{ACTIVATION, reaches};
@@ -69,6 +69,35 @@ fn start_two_copies_together(seed: u64) {
     };
     network.wait_for(|network| both_sign(network) || network.height() >= end);
     assert!(!both_sign(&network), "both copies sign");
+}
+
+#[test]
+#[should_panic(expected = "the old machine votes")]
+fn known_limit_a_machine_that_has_left_a_vacant_seat_is_held_back_in_a_halt() {
+    let mut network = steady(1, 4);
+    network.kill(3);
+    let moved = network.copy_home(3);
+    network.start(moved);
+    // Peers that have a vote of the new machine would show it.
+    network.impose(Rule::lose(moved, 0..3).of_kinds([
+        Kind::Proposal,
+        Kind::Prepare,
+        Kind::Commit,
+        Kind::Skip,
+        Kind::Certificate,
+    ]));
+    network.wait_until_voting(moved);
+    network.run_until(network.height() + 8);
+    network.kill(2);
+    network.run_for(seconds(5));
+    let halt = network.height().next();
+    assert!(!network.signed_by(moved, halt).is_empty());
+
+    network.kill(moved);
+    network.start(3);
+    network.wait_for(|it| matches!(it.status(3).standing, Standing::HeldBack | Standing::Voting));
+    assert_eq!(network.status(3).open_height, halt);
+    assert_eq!(network.status(3).standing, Standing::HeldBack, "the old machine votes");
 }
 
 #[test]
