@@ -25,7 +25,7 @@ from keyturn import (
     Wallet,
     WrongHolder,
 )
-from local_network import LocalNetwork
+from local_network import Counter, LocalNetwork
 from test_payments import wait_for
 
 
@@ -169,6 +169,31 @@ def test_a_paid_draft_is_never_called_void(
         assert client.submit_draft(submitted) == paid
         submitted.save(file := tmp_path / "draft.json")
         assert network.run("payment", "submit", file)["earlier"] == 2
+
+
+def test_a_file_goes_on_where_an_outage_stopped_it(network, client, treasury, holders, shop, sign):
+    class Outage(Counter):
+        """Only the first bulk gets through, though one request may carry several."""
+
+        def handle_request(self, request):
+            if request.method != "POST":
+                return super().handle_request(request)
+            if not self.posted:
+                body = json.loads(request.content)
+                body["transfers"] = body["transfers"][:1]
+                first = httpx.Request("POST", request.url, json=body)
+                super().handle_request(first).read()
+            raise httpx.ConnectError("the connection was lost")
+
+    draft = client.draft(treasury, rows(shop, 6))
+    draft = sign(replace(draft, bulk_size=2), *holders[:2])
+    with network.client(transport=Outage(), timeout_s=3) as cut, pytest.raises(Timeout):
+        cut.submit_draft(draft)
+    wait_for(client, client.tip().height + 2)
+    assert client.account(treasury.account).balance == 998
+    receipts = client.submit_draft(draft)
+    assert [it.earlier for it in receipts if it.settled][2:] == [False] * 4
+    assert client.account(treasury.account).balance == 994
 
 
 def test_an_expired_draft_is_void(client, bank, shop, sign):

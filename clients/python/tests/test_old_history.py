@@ -13,6 +13,7 @@ import httpx
 import pytest
 
 from keyturn import (
+    AlteredDraft,
     Checkpoint,
     Client,
     Draft,
@@ -24,6 +25,7 @@ from keyturn import (
     Payment,
     ReceiptsPruned,
     Timeout,
+    Unchecked,
     Verifier,
     Voided,
     Wallet,
@@ -33,6 +35,7 @@ from keyturn import (
 )
 from keyturn.approving import Approval
 from keyturn.lacking import _Page
+from keyturn.sent_history import ProvedState, fetch_proved_state
 from local_network import Counter, LocalNetwork
 from test_odd_answers import DOWN, Archived
 from test_payments import wait_for
@@ -76,7 +79,7 @@ def pay_rows(network, wallet, names):
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
-    """It began with version 2, when `early` paid. `late` and `busy` have paid under version 4."""
+    """It began with version 2, when `early` paid. The others have paid under version 4."""
     directory = tmp_path_factory.mktemp("network")
     network = LocalNetwork(directory, "--validators=1", version=2, window_blocks=60, release=True)
     with network.running():
@@ -93,6 +96,9 @@ def network(tmp_path_factory):
         network.run(*draft, "--reference=CHAINED", "--out=chained")
         network.run("payment", "sign", "chained", "--from=late", "--out=chained")
         with network.client(remember=False) as client:
+            young = network.fund(directory / "young")
+            network.unspent = fetch_proved_state(client._queries, young.account)
+            network.transfer(young, "INV-1")
             wait_for(client, 60)
             pay_rows(network, busy, (f"PAY-{number}" for number in range(ROWS)))
             network.upgrade()
@@ -255,6 +261,60 @@ def test_a_paid_row_is_neither_signed_nor_sent(network, client, old, shop, paid)
             sign()
     with pytest.raises(NodeError, match="would be paid again"):
         client.submit_draft(forged._sign(wallet, network.genesis, Approval))
+
+
+def test_no_false_proof_gets_a_paid_row_signed_offline(network, client, old, bank, shop):
+    """Each shows an account that has sent nothing, so only its own check stops the row."""
+    wallet, cold, early = old("young"), old("young"), network.unspent
+    draft = client.draft(wallet, [Payment(shop, 1, "UNPAID")], valid_hours=1)
+    forged = replace(draft, payments=(draft.payments[0]._replace(reference="INV-1"),))
+    honest, strangers = draft.proof, client.draft(bank, [Payment(shop, 1, "UNPAID")]).proof
+    assert [it.state.sent_record.count for it in (early, strangers, honest)] == [0, 0, 1]
+
+    summary = replace(early.state.state, log=honest.state.state.log)
+    grafted = replace(early.state, state=summary)
+    header = replace(honest.block.header, state=summary.root)
+    grafted.check(header, wallet.account)
+    for proof, error, words in (
+        (None, Unchecked, "does not show"),
+        (strangers, Unchecked, "not proved"),
+        (early, OldVersion, "version 4"),
+        (ProvedState(grafted, honest.block), Unchecked, "not proved"),
+        (ProvedState(grafted, replace(honest.block, subject=header)), Unchecked, "not proved"),
+    ):
+        for signer in (wallet, cold):
+            with pytest.raises(error, match=words):
+                replace(forged, proof=proof).sign(signer, network.genesis)
+    # A proof from a later checkpoint shows no version, so only its lack of a log gives it away.
+    tip = client.tip()
+    checkpoint = Checkpoint(tip.height, tip.hash)
+    with network.client(checkpoint=checkpoint, remember=False) as later:
+        by_hashes = replace(early, block=later._queries.write_proof(early.block.header))
+    with pytest.raises(AlteredDraft, match="before protocol version 5"):
+        replace(forged, proof=by_hashes).sign(wallet, network.genesis, checkpoint=checkpoint)
+    with pytest.raises(Invalid, match="had an outcome"):
+        forged.sign(wallet, network.genesis)
+    assert draft.sign(wallet, network.genesis).lacking == 0
+
+
+@pytest.mark.parametrize("version", [3, 4])
+def test_a_long_history_is_searched_whole(tmp_path, version):
+    options = {"version": version, "window_blocks": 100, "release": True}
+    network = LocalNetwork(tmp_path, "--validators=1", **options)
+    with network.running(), network.client(remember=False) as client:
+        bank, shop = network.fund(tmp_path / "bank"), Wallet.load_test(tmp_path / "net", 1).account
+        funds = ("--from=test:0", "--to=bank", "--amount=10001", "--reference=FUNDS")
+        network.run("transfer", *funds)
+        first = network.transfer(bank, "FIRST")
+        pay_rows(network, bank, (f"PAY-{number}" for number in range(10_001)))
+        last = network.transfer(bank, "LAST")
+        network.upgrade()
+        wait_for(client, last["height"] + network.genesis.window_blocks + 1)
+        since = client.tip().height + 1
+        for name, paid in (("FIRST", first), ("LAST", last)):
+            again = client.pay(keys_alone(bank), shop, 1, name, since=since)
+            assert (again.earlier, again.height) == (True, paid["height"])
+        assert client.account(bank.account).balance == 998
 
 
 def test_an_order_that_its_caller_has_signed_repeats_nothing(network, old, shop):

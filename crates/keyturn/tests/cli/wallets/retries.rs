@@ -173,3 +173,28 @@ fn a_late_signer_is_told_the_reference_that_a_paid_draft_had_drawn() {
         assert_eq!(sandbox.ok(&format!("{draft} --reference {reference}"))["earlier"], 1);
     }
 }
+
+#[test]
+fn a_late_signer_is_told_the_drawn_reference_of_an_expired_draft_even_if_it_is_pruned() {
+    let (sandbox, net) = with_bank(&Init { window_blocks: Some(200), ..short_window(1) });
+    let draft = "payment draft --from bank --to test:1 --amount 1 --out draft";
+    sandbox.ok(&format!("{draft} --again"));
+    // A draft with a drawn reference is long, and would outlast the test.
+    let made = edit_draft(&sandbox, |it| {
+        it["last_valid"] = (it["unpaid_through"].as_u64().unwrap() + 200).into();
+    });
+    sandbox.ok("payment sign draft --from bank --out signed");
+    sandbox.ok("payment submit signed");
+    until("it has expired", || Some(height(&net, 0)) > made["last_valid"].as_u64());
+
+    let option = format!("--reference {}", made["payments"][0]["reference"].as_str().unwrap());
+    let gone = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
+    for node in [api(&net, 0), &gone.url] {
+        sandbox.forget_anchors();
+        let sign = format!("payment sign draft --from bank --out late --node {node}");
+        let advice = sandbox.fails("expired", &sign);
+        assert!(advice.ends_with(&format!("only with {option}")), "{advice}");
+    }
+    assert_eq!(sandbox.ok(&format!("{draft} {option}"))["earlier"], 1);
+    assert_eq!(balance(&sandbox), 999);
+}

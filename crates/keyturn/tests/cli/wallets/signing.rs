@@ -1,8 +1,9 @@
 //! No drafter, outage or lack of a network gets a row signed that was paid before protocol version 5.
 
+use keyturn::commands::block_on;
 use keyturn::localnet::Localnet;
 use keyturn_api::{Encoded, ErrorCode};
-use keyturn_chain::{Action, Life, Order};
+use keyturn_chain::{AccountProof, Action, Life, Order, ProofFile, Subject, decode, encode};
 use keyturn_client::{Payment, ReferenceText, Wallet};
 use keyturn_crypto::Owner;
 use serde::de::DeserializeOwned;
@@ -45,10 +46,14 @@ fn field<T: DeserializeOwned>(object: &Value, name: &str) -> T {
 /// The bank has paid the rent before version 5, its copy `cold` knows nothing of that, and `draft` has it again.
 fn with_rent_drafted_again() -> (Sandbox, Localnet) {
     let (sandbox, net) = super::with_old_bank(&at_version(4, short_window(1)));
+    draft_rent_again(sandbox, &net)
+}
+
+fn draft_rent_again(sandbox: Sandbox, net: &Localnet) -> (Sandbox, Localnet) {
     shell(&sandbox, "cp -a bank cold");
     sandbox.ok(&format!("{PAY} rent"));
-    wait_blocks(&net, 0, 45);
-    let net = sandbox.upgrade(&net);
+    wait_blocks(net, 0, 45);
+    let net = sandbox.upgrade(net);
     sandbox.ok(&format!("{DRAFT} --reference other --valid-hours 1"));
     shell(&sandbox, "sed -i s/other/rent/ draft");
     sandbox.forget_anchors();
@@ -69,6 +74,54 @@ fn a_paid_row_is_not_signed_with_nodes_or_without() {
     for options in ["bank", "bank --offline"] {
         sandbox.fails("voided", &sign(options));
     }
+}
+
+/// The two parts of the proof that a draft of `wallet` would carry now.
+fn proof_of(sandbox: &Sandbox, net: &Localnet, wallet: &str) -> (AccountProof, ProofFile) {
+    let id = Wallet::open(&sandbox.path(wallet)).unwrap().id;
+    let proof = block_on(async { Ok(sandbox.light(net).proved_state(id).await?) });
+    decode(&encode(&proof.unwrap().unwrap())).unwrap()
+}
+
+/// Each false proof shows an account that has sent nothing, so only its own check stops the row.
+#[test]
+#[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
+fn no_false_proof_gets_a_paid_row_signed_offline() {
+    let (sandbox, net) = super::with_old_bank(&at_version(4, short_window(1)));
+    let early = proof_of(&sandbox, &net, "bank");
+    sandbox.ok("account new stranger");
+    sandbox.ok("account open stranger --from test:0 --amount 1");
+    let (sandbox, net) = draft_rent_again(sandbox, &net);
+    let [honest, strangers] = ["bank", "stranger"].map(|it| proof_of(&sandbox, &net, it));
+    assert_eq!([&early, &strangers, &honest].map(|it| it.0.account.sent().count), [0, 0, 1]);
+
+    let (mut emptied, mut block) = honest.clone();
+    emptied.account.standing = strangers.0.account.standing;
+    let mut grafted = early.0.clone();
+    (grafted.state.log, grafted.state.books) = (honest.0.state.log, honest.0.state.books);
+    assert!([&emptied, &grafted].iter().all(|it| it.account.sent().count == 0));
+    let Subject::Block(header) = &mut block.subject else { panic!("it proves a block") };
+    header.state = grafted.state.root();
+    grafted.check(header).unwrap();
+
+    let sign = |wallet| format!("payment sign draft --offline --out signed --from {wallet}");
+    for (case, proof, code, words) in [
+        ("a stranger's", strangers, "bad_input", "not the sender's"),
+        ("before the raise", early, "unchecked", "under version 5"),
+        ("a changed account", (emptied, honest.1.clone()), "unchecked", "not proved"),
+        ("under another block", (grafted.clone(), honest.1.clone()), "unchecked", "not proved"),
+        ("a changed header", (grafted, block), "unchecked", "not proved"),
+    ] {
+        edit_draft(&sandbox, |it| it["proof"] = json!(Encoded(proof)));
+        for wallet in ["bank", "cold"] {
+            let said = sandbox.fails(code, &sign(wallet));
+            assert!(said.contains(words) && !sandbox.path("signed").exists(), "{case}: {said}");
+        }
+    }
+    edit_draft(&sandbox, |it| it["proof"] = json!(Encoded(honest)));
+    sandbox.fails("conflict", &sign("bank"));
+    edit_draft(&sandbox, |it| it["payments"][0]["reference"] = json!("tax"));
+    assert_eq!(sandbox.ok(&sign("bank"))["checked"], true);
 }
 
 #[test]

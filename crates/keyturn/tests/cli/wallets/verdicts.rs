@@ -16,6 +16,28 @@ use crate::support::{Sandbox, quick};
 const DRAFT: &str = "payment draft --from bank --to test:1 --amount 1 --out draft --reference";
 
 #[test]
+fn a_file_that_may_still_settle_is_not_called_void_or_in_conflict() {
+    let (sandbox, net) = with_bank(&quick(1));
+    write_payments(&sandbox, 300);
+    sandbox.ok("payment draft day.csv --from bank --valid-hours 1 --out draft");
+    sandbox.ok("payment sign draft --from bank --out draft");
+    for (code, words) in [
+        (ErrorCode::Malformed, "That proves nothing"),
+        (ErrorCode::Expired, "may still take effect"),
+    ] {
+        let liar = Relay::new(api(&net, 0), paths::TRANSFERS, Fault::Refuse(code));
+        let (status, report) = sandbox.run(&format!("payment submit draft --node {}", liar.url));
+        let unpaid = report["unpaid"].as_array().unwrap();
+        assert_eq!((status, unpaid.len()), (1, 300));
+        for row in unpaid {
+            assert_eq!(row["outcome"], "unknown", "{row}");
+            assert!(row["reason"].as_str().unwrap().contains(words), "{row}");
+        }
+    }
+    assert_eq!(super::settled_now(&sandbox.ok("payment submit draft")), 300);
+}
+
+#[test]
 fn a_nodes_refusal_leaves_a_row_in_doubt() {
     let (sandbox, net) = with_bank(&quick(1));
     write_payments(&sandbox, 1);
