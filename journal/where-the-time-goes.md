@@ -230,3 +230,12 @@ The runs are of 28cc2975, for 66 to 80 s, each with one killed wave and the hybr
 - **In bulks the return is over three times as quick, and the waits are no better than 0.4.1's.** The worst ten seconds are worse. Only the client of the busiest entry node had a longer p99, of 1,559 ms beside 1,179 to 1,243 for the others. A node's time for a payment has not fallen.
 - **Through gateways, the blocks no longer explain the tail.** They are stored 253 ms after they are due, and the p99 with the wave down is still 1.5 s.
 - **Credit transfers miss their target by far,** though the chain kept its pace.
+
+## Paced lanes, and the rest of the cycle
+
+### The question for 150 machines
+
+Lanes are now paced in an overload, and pass nothing to peers that are as busy ([the cliff](cliff.md)). Relays send their last items at once.
+
+1. On four cores: what is kept, and how long does it wait, when twice the saturation is offered? What do gateways and credit transfers get now?
+2. On one core: what do the main job, lattice accounts and blocks of 250 ms get now, through a return?
