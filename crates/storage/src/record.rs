@@ -21,6 +21,13 @@ pub enum Record {
 }
 
 impl Record {
+    pub fn vote(&self) -> Option<&Vote> {
+        match self {
+            Self::Signed(vote) => Some(vote),
+            _ => None,
+        }
+    }
+
     pub fn height(&self) -> Height {
         match self {
             Self::Signed(vote) => vote.statement.height,
@@ -48,10 +55,7 @@ pub struct Recovered {
 
 impl Recovered {
     pub fn votes(&self) -> impl Iterator<Item = &Vote> {
-        self.records.iter().filter_map(|record| match record {
-            Record::Signed(vote) => Some(vote),
-            _ => None,
-        })
+        self.records.iter().filter_map(Record::vote)
     }
 
     pub fn last_vote(&self) -> Option<Statement> {

@@ -55,6 +55,11 @@ pub struct Released {
 }
 
 impl Gated {
+    /// The votes by this validator's keys that peers have shown, which are only written down.
+    pub fn adopted(&self) -> impl Iterator<Item = &Vote> {
+        self.records.iter().filter_map(Record::vote)
+    }
+
     /// Adds a later request, so that one sync serves both.
     pub fn merge(&mut self, later: Self) {
         self.lost = later.lost.or(self.lost);

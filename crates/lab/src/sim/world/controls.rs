@@ -44,7 +44,7 @@ impl Simulation {
         let mut recovered = host.disk.log.open_for_node(keeper, id);
         let remote = self.connect_signer(machine, life, &mut recovered);
         // A backup may keep the votes that the signer has just given, with no further write.
-        self.note_recorded_votes(machine);
+        self.note_recorded_votes(machine, &[]);
         let (host, tenure) = (&mut self.machines[machine], remote.as_ref().map(|it| &it.tenure));
         let keyring = tenure.map_or(&host.keyring, Tenure::keyring).clone();
         let (validator, guarding) =
