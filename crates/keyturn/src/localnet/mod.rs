@@ -29,6 +29,7 @@ use crate::failure::{BAD_INPUT, Result, failure};
 use crate::files;
 use crate::network::{GENESIS_FILE, NETWORK_FILE, Network};
 use crate::operator::{self, OperatorClient, Terms};
+use crate::test_accounts::{SEED_FILE, TestAccounts};
 use crate::timeout::Timeout;
 
 #[derive(Debug, Clone)]
@@ -111,7 +112,11 @@ impl Localnet {
 
     /// Every validator, for a client that sees everything in a closed network too.
     pub fn overseen_nodes(&self) -> Result<Vec<Node>> {
-        let passes = crate::test_accounts::TestAccounts::read(&self.dir)?.passes();
+        // A network that was laid out from a given genesis has no test accounts.
+        let passes = match self.dir.join(SEED_FILE).exists() {
+            true => TestAccounts::read(&self.dir)?.passes(),
+            false => Default::default(),
+        };
         let node = |url: &String| Ok(Node::with_passes(url, passes.clone(), None)?);
         self.network.apis().iter().map(node).collect()
     }
