@@ -77,6 +77,9 @@ impl Question {
             (_, Some("unpaid")) => {
                 Claim::Unpaid { through: said["unpaid_through"].as_u64().unwrap() }
             }
+            (_, Some("incoming")) => {
+                Claim::Unpaid { through: said["unsent_through"].as_u64().unwrap() }
+            }
             (_, Some("absent")) => {
                 let rest =
                     said["error"]["message"].as_str().unwrap().split_once("through ").unwrap().1;
