@@ -239,3 +239,35 @@ Lanes are now paced in an overload, and pass nothing to peers that are as busy (
 
 1. On four cores: what is kept, and how long does it wait, when twice the saturation is offered? What do gateways and credit transfers get now?
 2. On one core: what do the main job, lattice accounts and blocks of 250 ms get now, through a return?
+
+### What they showed on four cores
+
+The runs are of 7718f406, for 66 to 70 s, on hosts with IFMA that withheld 6 to 11% at the median. Release 0.4.1 did not run beside them. All passed their audit and lost nothing.
+
+| With one killed wave | Seed | Median, ms | p99 | Worst ten seconds | Sent again | Blocks a second with the wave down | The wave votes again, s: half; 90%; the last |
+|---|---|---|---|---|---|---|---|
+| 65,000 through gateways | 968779009 | 771 | 1,349 | 1,508 | 1.9% | 2.00 | 7.2; 11.8; 37.4 |
+| 10,000 credit transfers, of which none timed out | 3504771605 | 2,599 | 4,395 | 4,985 | 11.6% | 1.67 | 7.6; 11.8; 25.5 |
+| 18,000 singly | 3320577318 | 2,419 | 20,682 | 21,474 | 21.3% | 0.97 | 6.9; 10.2; 24.1 |
+
+| While the wave is down: ms after due; half; 90%; the last | Gateways | Credit transfers | 18,000 singly |
+|---|---|---|---|
+| Has the draft and its batches | 60; 73; 129 | 205; 263; 371 | 164; 370; 648 |
+| Has verified and executed | 94; 136; 322 | 269; 360; 591 | 208; 504; 894 |
+| Sends commit | 246; 257; 374 | 551; 576; 666 | 834; 874; 989 |
+| Has the certificate | 324; 345; 446 | 654; 695; 754 | 954; 983; 1,056 |
+| Computing in the node; outside it; idle | 15%; 14%; 61% | 17%; 16%; 59% | 40%; 16%; 35% |
+| The last tenth to prepare lost most to: batches; executing | 14%; 74% | 52%; 43% | 70%; 30% |
+| Cores that their hosts withheld | 1.73 | 1.32 | 0.80 |
+| Payments that missed a block | 3.6% | 44% | 22% |
+| Payments whose pass was declined | 0% | 33% | 4% |
+
+The overload had no wave (seed 665431663). It offered 14,000 lattice payments a second for 14 s, 40,000 for 26 s, and 14,000 again, from clients that give up after 5 s of `busy`.
+The chain answered 19,124 a second at the height of it, with a p99 of 8.3 s for those that it answered, and clients sent 20% again. The backlog was gone 10.7 s later, and waits were normal after 24 s.
+
+### What we conclude
+
+- **Gateways are at their target, and not under it.** The last three to return lost 1.5 to 2.3 of their four cores to their hosts. The very last took 37 s, so it would have met the next wave.
+- **Credit transfers no longer time out, and still miss their target.** They all enter in one region, at 2.2 KB each. A third of them are passed to peers that decline them, and 44% miss a block. So the next step is in the lanes, and no longer in the inbox.
+- **At 18,000 a second the busiest entry node starves again.** Its client had a p99 of 21 s, and the other seven 3.8 to 5.0 s. Every block was in an overload while the wave was down.
+- **An overload keeps the chain's rate, and waits three times too long.** Even its first step had a p99 of 4.1 s, since 14,000 a second met an idle network.
