@@ -93,8 +93,7 @@ fn a_lane_on_a_thin_uplink_regains_its_rate_after_a_burst() {
 fn a_far_lane_on_a_thin_link_usually_regains_its_rate_after_a_burst() {
     let rates = (1..=64).chain([97, 107]).map(|seed| rate_after_a_burst(seed, FAR));
     let low = Vec::from_iter(rates.filter(|rate| *rate < 38.0));
-    println!("of 40 a second, {low:?} settled");
-    assert!(low.len() <= 4 && low.iter().all(|rate| *rate >= 31.0));
+    assert!(low.len() <= 1 && low.iter().all(|rate| *rate >= 37.0), "of 40, {low:?} settled");
 }
 
 #[test]
