@@ -271,3 +271,15 @@ The chain answered 19,124 a second at the height of it, with a p99 of 8.3 s for 
 - **Credit transfers no longer time out, and still miss their target.** They all enter in one region, at 2.2 KB each. A third of them are passed to peers that decline them, and 44% miss a block. So the next step is in the lanes, and no longer in the inbox.
 - **At 18,000 a second the busiest entry node starves again.** Its client had a p99 of 21 s, and the other seven 3.8 to 5.0 s. Every block was in an overload while the wave was down.
 - **An overload keeps the chain's rate, and waits three times too long.** Even its first step had a p99 of 4.1 s, since 14,000 a second met an idle network.
+
+### What they showed on one core
+
+These are of 7718f406 too, at 3,000 payments a second for 66 s, with a wave down for 36. All passed their audit and lost nothing.
+
+| | Seed | Median, ms | p99 | Worst ten seconds | The p99 while the wave is down; returns | The certificate then, in ms after due | Idle then | The wave votes again, s: half; the last |
+|---|---|---|---|---|---|---|---|---|
+| The main job | 2354520893 | 588 | 925 | 1,048 | 940; 982 | 198; 211 | 61%; 50% | 4.3; 6.3 |
+| Lattice accounts | 1063904762 | 834 | 2,364 | 2,847 | 1,416; 2,770 | 324; 662 | 32%; 14% | 7.8; 12.3 |
+| A block every 250 ms | 2841188624 | 534 | 1,093 | 1,228 | 1,093; 1,218 | 243; 317 | 48%; 35% | 4.2; 8.6 |
+
+**One core has gained nothing that one run can show.** The main job's median fell by 17 ms, and its p99 rose by 34. With lattice accounts the return still fills the live machines, and doubles the p99.
