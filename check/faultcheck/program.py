@@ -45,17 +45,19 @@ async def tool(*command: object, text: str = "") -> None:
         raise Stuck(f"{' '.join(map(str, command))}: {log.strip()}")
 
 
-async def attempt(*arguments: object, environment: dict[str, str] | None = None) -> dict[str, Any]:
-    """The command's JSON, whether it succeeded or not."""
-    _, out, log = await _run(binary(), *arguments, "--json", environment=environment)
+async def attempt(
+    *arguments: object, environment: dict[str, str] | None = None, release: Path | None = None
+) -> dict[str, Any]:
+    """The command's JSON, whether it succeeded or not. `release` is an earlier program."""
+    _, out, log = await _run(release or binary(), *arguments, "--json", environment=environment)
     try:
         return dict(json.loads(out))
     except ValueError:
         return {"error": {"code": "crashed", "message": log}}
 
 
-async def keyturn(*arguments: object) -> dict[str, Any]:
-    result = await attempt(*arguments)
+async def keyturn(*arguments: object, release: Path | None = None) -> dict[str, Any]:
+    result = await attempt(*arguments, release=release)
     if "error" in result:
         raise Stuck(f"keyturn {' '.join(map(str, arguments))}: {result['error']}")
     return result

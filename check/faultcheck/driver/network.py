@@ -38,8 +38,8 @@ async def init(
     """Writes a network that lists those addresses for it."""
     shape = ["--validators", count, "--accounts", 1000, "--base-port", 7600]
     pace = ["--block-ms", BLOCK_MS, "--epoch-blocks", EPOCH_BLOCKS]
-    window = ["--window-blocks", WINDOW_BLOCKS]
-    await tool(program or binary(), "localnet", "init", "--dir", directory, *shape, *pace, *window)
+    rules = ["--window-blocks", WINDOW_BLOCKS, "--protocol-version", 6]
+    await tool(program or binary(), "localnet", "init", "--dir", directory, *shape, *pace, *rules)
     (directory / "logs").mkdir(exist_ok=True)
     listing = json.loads((directory / "network.json").read_text())
     for node, validator in enumerate(listing["validators"]):
@@ -109,8 +109,7 @@ class Network:
         for node in self.nodes:
             first = self.home(node).rename(self.directory / "first")
             await self.install(node, first, first / "data")
-            if not release:
-                await keyturn("record", "declare-unused", "--home", self.home(node))
+            await keyturn("record", "declare-unused", "--home", self.home(node), release=release)
             shutil.rmtree(first)
 
     def start(self, nodes: list[int]) -> None:
