@@ -43,6 +43,28 @@ A spelling in quotes needs no present index from protocol version 6 on, since re
 
 The index also has the references that the account has received, so that a look-up calls none of those `unpaid`. Release 0.4.1's lacks them, so the new one has another directory. It starts from the old one only if nodes have pruned the statement.
 
+## Rare spellings
+
+Earlier releases hashed a text as it was given, so `AaaaDEff/TX-1` and `AAAADEFF / TX-1` are payments of their own to the chain. A transaction at first looked for its BIC only in capitals and in small letters, and paid those again.
+
+**No search finds every spelling.** An order has the first 16 bytes of its text's SHA-256, and neither a block nor a wallet keeps the text. So the only test for a spelling is to hash it.
+A text may have any number of spaces on each side of the slash, and no release limited its length. Whatever finite list is hashed, a payment with one more space is not in it.
+Without that test, it cannot be told from any other payment of its amount to that bank, and refusing all those would stop each second rent.
+
+The cases are finite: a head office has 256 of eight letters and 2,048 of eleven. The list has all of those, and in capitals and in small letters up to three spaces on each side. That makes 2,367 hashes.
+Each way to place spaces would add 2,304 more if it came in every case.
+
+| How to try them | Verdict |
+|---|---|
+| Ask the log | 24 million look-ups a second at each node for 10,000 payments. It remains for a statement that is pruned, or that a gateway is still reading, and for a few payments in Python |
+| Ask the account's index | A second hash and a page of a file for each |
+| Keep the references in memory that an earlier release can have misspelt | Chosen. Those are the *plain* payments, which have no transaction's mark, up to one window into protocol version 7. They get a directory of their own, since release 0.4.1 writes to a dated account's index too |
+| Hash only if a plain payment has the same amount | Chosen too, since a resend has its first amount. An account that sends only pacs.008 hashes nothing, and neither does a network that began with version 7 |
+| Leave out what this process has paid | It would spare a benchmark, and no bank with two gateways or with a past |
+
+The search only finds names. If it finds one, the run makes its usual checks again with that name, so no route has a rule of its own for it.
+Python's dated accounts had looked for no other spelling at all, not even the BIC in eight letters. They now get the same search.
+
 ## Speed
 
 `scripts/bench-names.py --seconds 10` offered 10,000 payments a second to one gateway, each pacs.008 with one transaction. Four validators, the gateway and the callers shared eight cores of a busy machine. These are single runs, and each cell has the median and the p99 in seconds.
@@ -94,6 +116,5 @@ Only another amount still gives `AM05`. Release 0.4.1 also rejected another bank
 ## What remains
 
 - A mark of release 0.4.1 that matches keeps `ACSC`, since each resend across the upgrade would otherwise get 409. It still covers too little, and the memos that it wrote stay public.
-- A transaction looks for its BIC as the message spells it, in capitals and in small letters. It misses a payment that an earlier release made in another mix of cases, or with a space at the slash.
-  The chain has only hashes, so a full fix must try up to 2,304 cases of a BIC for each transaction, times each way to place spaces. A filter by receiver and amount fails where amounts repeat. Neither is built.
+- A text that an earlier release paid with over three spaces on a side of the slash is missed, and so is one with both a space and a BIC in mixed case. [No search can be whole](#rare-spellings).
 - Claims double the orders of a transaction from a head office until one window after the start of protocol version 7, which shuts out the clients that pay under any spelling.

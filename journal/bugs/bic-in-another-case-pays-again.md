@@ -10,7 +10,7 @@
 
 ## What remains
 
-This describes release 0.4.1. [Such spellings are now refused](../one-name-for-a-payment.md).
+This describes release 0.4.1. [Such spellings are now refused, and searched for in every case](../one-name-for-a-payment.md).
 
 A read does not see a payment that is under way or from before version 5, and asks for no mixed case. In the other order, a gateway refuses every spelling once the transaction is in the log, but the command line and the libraries do not.
 A gateway also pays under a member id or a branch's BIC in another case once the transaction's block is pruned, since only the memo tells that from a namesake such as `INV/7`.

@@ -42,6 +42,14 @@ def bank(network, tmp_path):
     return network.fund(tmp_path / "bank")
 
 
+@pytest.fixture
+def dated(client, bank, tmp_path):
+    """A dated account's wallet, with a balance of 500."""
+    Wallet.create(tmp_path / "dated", "classical", dated=True)
+    assert client.open(bank, tmp_path / "dated", 500, "OPEN").settled
+    return Wallet.load(tmp_path / "dated")
+
+
 @pytest.fixture(scope="module")
 def shop(network):
     """The id of the account `test:1`."""

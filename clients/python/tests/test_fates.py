@@ -45,13 +45,6 @@ def network(tmp_path_factory):
         yield it
 
 
-@pytest.fixture
-def dated(client, bank, tmp_path):
-    wallet = Wallet.create(tmp_path / "dated", "classical", dated=True)
-    assert client.open(bank, wallet.directory, 500, "OPEN").settled
-    return wallet
-
-
 class Front(httpx.HTTPTransport):
     """`answer(name, request)` may answer in place of the node, which is named as `URL/NAME`."""
 

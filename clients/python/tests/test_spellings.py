@@ -1,17 +1,25 @@
 """A transaction's name makes one payment however it is spelt, as in the Rust client."""
 
 import json
+from datetime import UTC, datetime, timedelta
 from hashlib import sha256
 
 import pytest
 
-from keyturn import Conflict, Invalid, NodeError, TermsFile
-from keyturn.references import other_spellings, right_spelling
-from local_network import REPOSITORY
+from keyturn import Conflict, Invalid, NodeError, TermsFile, respelling
+from keyturn.references import other_spellings, rare_spellings, right_spelling
+from local_network import REPOSITORY, LocalNetwork
 
 CASES = json.loads((REPOSITORY / "golden/spellings.json").read_bytes())
 RIGHT = "AAAADEFFXXX/TX-1"
 OTHERS = ["AAAADEFF/TX-1", "aaaadeff/TX-1", "AaaaDEffxxx/TX-1", "AAAADEFFXXX/ TX-1"]
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    """Of the last protocol version on which an earlier release can pay."""
+    with LocalNetwork(tmp_path_factory.mktemp("network"), version=6).running() as network:
+        yield network
 
 
 def hashed(text):
@@ -51,6 +59,43 @@ def test_what_an_earlier_release_paid_under_another_spelling_is_not_paid_again(c
         for text in (f"{agent}/{number}", f"AAAADEFFXXX/{number}"):
             assert client.pay(bank, shop, 5, text).order == paid
     assert client.account(bank.account).balance == 985
+
+
+def test_the_rare_spellings_have_each_mix_of_cases_and_a_few_spaces():
+    rare = set(rare_spellings(RIGHT))
+    assert len(rare) == 256 + 2048 + 4 * 16 - 1
+    texts = ["AaaaDEff/TX-1", "aAAADEFFxXx/TX-1", "aaaadeff   / TX-1", '"AAAADEFF/TX-1"']
+    assert rare >= set(map(hashed, texts))
+    assert len(set(rare_spellings("AAAADE2F123/TX-1"))) == 128 + 2 * 16 - 1
+    assert rare_spellings("alder/TX-1") == []
+
+
+@pytest.fixture(params=[100, 0], ids=["in the statement", "by their hashes"])
+def either_search(request, monkeypatch):
+    monkeypatch.setattr(respelling, "_ENTRIES_A_NAME", request.param)
+
+
+@pytest.mark.usefixtures("either_search")
+def test_what_was_paid_in_mixed_case_or_with_spaces_is_not_paid_again(client, bank, shop):
+    for number, start in enumerate(["AaaaDEff/", "aAAADEFFxXx/", "AAAADEFF /", "aaaadeffxxx/   "]):
+        paid = client.pay(bank, shop, 5, hashed(f"{start}{number}")).order
+        for text in (f"AAAADEFFXXX/{number}", f"aaAAdeff/{number}"):
+            assert client.pay(bank, shop, 5, text).order == paid
+            assert client.pay_many(bank, [(shop, 5, text)])[0].order == paid
+            assert [it.order for it in client.look_up(bank.account, text)] == [paid]
+    client.pay(bank, shop, 5, "AAAADEFFXXX/new")
+    assert client.account(bank.account).balance == 975
+
+
+@pytest.mark.usefixtures("either_search")
+@pytest.mark.parametrize("old", ["AAAADEFF/TX-1", "AaaaDEff/TX-1"])
+def test_a_dated_payment_under_another_spelling_is_not_paid_again(client, dated, shop, old):
+    created, before = datetime.now(UTC), client.account(dated.account).balance
+    paid = client.pay(dated, shop, 5, hashed(old), created=created).order
+    assert client.pay(dated, shop, 5, RIGHT, created=created).order == paid
+    with pytest.raises(NodeError, match=r"^reused"):
+        client.pay(dated, shop, 5, RIGHT, created=created + timedelta(seconds=1))
+    assert client.account(dated.account).balance == before - 5
 
 
 def test_a_claim_stands_for_its_transaction(client, bank, shop):

@@ -44,14 +44,6 @@ def network(tmp_path_factory):
         yield it
 
 
-@pytest.fixture
-def dated(client, bank, tmp_path):
-    """A dated account's wallet, with a balance of 500."""
-    Wallet.create(tmp_path / "dated", "classical", dated=True)
-    assert client.open(bank, tmp_path / "dated", 500, "OPEN").settled
-    return Wallet.load(tmp_path / "dated")
-
-
 def outwait_the_window(client):
     wait_for(client, client.tip().height + client.genesis.window_blocks + 1)
 

@@ -1,6 +1,7 @@
 //! Looking up what became of a sender's reference.
 
 use keyturn_chain::{AccountId, Height, LogProof, LogReceipt, Receipt, Reference};
+use keyturn_crypto::ProtocolVersion;
 use keyturn_names::is_of_transaction;
 
 use crate::fate::{Inquiry, Proof, Sought};
@@ -158,8 +159,19 @@ impl Light {
         search: &Search,
     ) -> Result<(Lookup, Option<Vec<Record>>)> {
         let all = self.spellings(text);
-        let found =
-            self.outcomes_under(sender, [&all, logged.unwrap_or(&all)], dating, search).await;
+        let logged = logged.unwrap_or(&all);
+        let mut found = self.outcomes_under(sender, [&all, logged], dating, search).await;
+        if matches!(found, Ok((Lookup::Absent { .. }, _)))
+            && (text.has_bic() && self.genesis().version < ProtocolVersion::V7)
+            && let Some(state) = self.sender(sender).await?
+            && let name = vec![(text.clone(), None)]
+            && let used = self.used_spellings(&state, name, None, search.wallet.as_deref())
+            && let rare = Box::pin(used).await?.concat()
+            && !rare.is_empty()
+        {
+            let [all, logged] = [&all, logged].map(|it| [it, &rare].concat());
+            found = Box::pin(self.outcomes_under(sender, [&all, &logged], dating, search)).await;
+        }
         let record = match &found {
             Ok((Lookup::Found(receipt), _)) => Record::of(receipt),
             Ok((Lookup::Logged(receipt), _)) => Record::logged(&receipt.proof.entry),

@@ -24,7 +24,7 @@ impl Claim {
     /// The one in which release 0.4.1 put the `mark` of the transaction `of`, on protocol version 5.
     pub fn marking(of: Reference, mark: &str) -> Self {
         let memo = Memo::new(format!("{WORD} {mark}").as_bytes()).expect("a mark is short");
-        Self { reference: hashed(&format!("{WORD} mark/{of}")), memo }
+        Self { reference: hashed(format!("{WORD} mark/{of}")), memo }
     }
 
     /// Unlike a cancellation, it can share a signature with others.

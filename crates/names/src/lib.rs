@@ -13,8 +13,10 @@ use keyturn_crypto::Hash;
 
 pub use claim::Claim;
 pub use text::{KEPT_FOR_TERMS, ReferenceText, is_of_terms};
-pub use transaction::{TransactionName, has_shape_of_bic, is_of_transaction, normal_agent};
+pub use transaction::{
+    TransactionName, has_mark, has_shape_of_bic, is_of_transaction, normal_agent,
+};
 
-fn hashed(text: &str) -> Reference {
-    Reference(*Hash::raw(text.as_bytes()).0.first_chunk().expect("a hash has 32 bytes"))
+fn hashed(text: impl AsRef<[u8]>) -> Reference {
+    Reference(*Hash::raw(text.as_ref()).0.first_chunk().expect("a hash has 32 bytes"))
 }

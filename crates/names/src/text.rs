@@ -99,6 +99,20 @@ impl ReferenceText {
         others
     }
 
+    /// Whether it names a transaction with a BIC, in any spelling.
+    pub fn has_bic(&self) -> bool {
+        self.transaction().is_some_and(|it| it.has_bic())
+    }
+
+    /// The references of up to 2,367 more spellings of that transaction, which are too many to ask a node for.
+    pub fn rare_spellings(&self) -> impl Iterator<Item = Reference> + use<> {
+        let (own, name) = (self.reference(), self.transaction().filter(TransactionName::has_bic));
+        name.map(|it| it.rare_spellings())
+            .unwrap_or_default()
+            .into_iter()
+            .filter(move |it| *it != own)
+    }
+
     /// The reference of the transaction that it would name with a member id, if that is not its own. An
     /// order there is this payment's only if it [is a transaction's](crate::is_of_transaction), since
     /// `inv/7` and `INV/7` are two payments.
@@ -115,7 +129,7 @@ impl ReferenceText {
 
     /// The reference under which release 0.4.0 paid it in quotes.
     pub fn in_quotes(&self) -> Reference {
-        hashed(&quoted(self.as_str()))
+        hashed(quoted(self.as_str()))
     }
 
     /// Its counterpart among the references that are kept for the settlement of terms.
@@ -145,7 +159,7 @@ impl ReferenceText {
             // No release has hashed 32 bare hex digits.
             spellings.extend(text.parse::<Reference>().is_err().then(|| text.to_owned()));
         }
-        let mut former: Vec<_> = spellings.iter().map(|it| hashed(it)).collect();
+        let mut former: Vec<_> = spellings.iter().map(hashed).collect();
         former.extend(self.other_spellings());
         former.sort_unstable();
         former.dedup();
@@ -156,13 +170,13 @@ impl ReferenceText {
     pub fn padded(&self) -> Vec<Reference> {
         match self.as_given() {
             given if given == self.as_str() => Vec::new(),
-            given => vec![hashed(given), hashed(&quoted(given))],
+            given => vec![hashed(given), hashed(quoted(given))],
         }
     }
 
     /// The references under which release 0.3 paid a file's row before it lost its last separators.
     pub fn before_separators(&self) -> impl Iterator<Item = Reference> {
-        SEPARATORS.iter().map(|end| hashed(&[self.as_str(), end].concat()))
+        SEPARATORS.iter().map(|end| hashed([self.as_str(), end].concat()))
     }
 
     /// Further former references: those of the text with spaces after it or before it, up to each
@@ -172,7 +186,7 @@ impl ReferenceText {
         let line = format!("{0:most$}{1}{0:most$}", "", self.as_str());
         let cells = move |spaces| [most..most + length + spaces, most - spaces..most + length];
         let rare =
-            RARE_PADDINGS.map(|(before, after)| hashed(&[before, self.as_str(), after].concat()));
+            RARE_PADDINGS.map(|(before, after)| hashed([before, self.as_str(), after].concat()));
         let mut spelling = String::new();
         let with_ends = move |cell: Range<usize>| {
             COLUMN_ENDS.map(|end| {
@@ -215,7 +229,7 @@ fn uuid_spellings(reference: Reference) -> [String; 5] {
     [format!("{{{lower}}}"), format!("{{{upper}}}"), format!("{URN}{lower}"), lower, upper]
 }
 
-fn quoted(text: &str) -> String {
+pub(crate) fn quoted(text: &str) -> String {
     format!("\"{}\"", text.replace('"', "\"\""))
 }
 
@@ -245,10 +259,26 @@ mod tests {
             let parsed = case.text.parse::<ReferenceText>().ok();
             let reference = parsed.as_ref().map(ReferenceText::reference);
             assert_eq!(reference, case.reference, "{:?}", case.text);
-            let mut former: Vec<_> = case.former.iter().map(|text| hashed(text)).collect();
+            let mut former: Vec<_> = case.former.iter().map(hashed).collect();
             former.sort_unstable();
             assert_eq!(parsed.map(|it| it.former()).unwrap_or_default(), former, "{:?}", case.text);
         }
+    }
+
+    #[test]
+    fn the_rare_spellings_have_each_mix_of_cases_and_a_few_spaces() {
+        let rare = |text: &str| {
+            HashSet::<_>::from_iter(text.parse::<ReferenceText>().unwrap().rare_spellings())
+        };
+        let of_head_office = rare("AAAADEFFXXX/TX-1");
+        assert_eq!(of_head_office.len(), 256 + 2048 + 4 * 16 - 1);
+        for text in ["AaaaDEff/TX-1", "aAAADEFFxXx/TX-1", "aaaadeff   / TX-1", "\"AAAADEFF/TX-1\""]
+        {
+            assert!(of_head_office.contains(&hashed(text)), "{text}");
+        }
+        assert!(!of_head_office.contains(&hashed("AAAADEFF/tx-1")));
+        assert_eq!(rare("AAAADE2F123/TX-1").len(), 128 + 2 * 16 - 1);
+        assert!(rare("alder/TX-1").is_empty());
     }
 
     /// The Python client is held to this file too.
@@ -266,7 +296,7 @@ mod tests {
         for case in serde_json::from_str::<Vec<Spelling>>(SPELLINGS).unwrap() {
             let text = case.text.parse::<ReferenceText>().unwrap();
             assert_eq!(text.right_spelling(), case.right, "{}", case.text);
-            let others = HashSet::<_>::from_iter(case.others.iter().map(|it| hashed(it)));
+            let others = HashSet::<_>::from_iter(case.others.iter().map(hashed));
             assert_eq!(HashSet::from_iter(text.other_spellings()), others, "{}", case.text);
             assert!(text.is_special() || (case.right.is_none() && others.is_empty()));
             let right = case.right.and_then(|it| it.parse::<ReferenceText>().ok());

@@ -1,9 +1,10 @@
 //! The name of a transaction with no UETR: its debtor agent, a slash and its `TxId`.
 
 use itertools::Itertools;
-use keyturn_chain::{Action, Order, Reference};
+use keyturn_chain::{Action, Amount, Memo, Order, Reference};
 use keyturn_crypto::ProtocolVersion;
 
+use crate::text::quoted;
 use crate::{ReferenceText, hashed};
 
 /// The codes of ISO 3166-1, and Kosovo's in BICs. All clients must agree on them.
@@ -22,6 +23,8 @@ const COUNTRY: std::ops::Range<usize> = 4..6;
 /// The longest agent and `TxId` in a message.
 const MAX_CHARS: usize = 35;
 const HEAD_OFFICE: &str = "XXX";
+/// What is searched for on each side of the slash. A text can have any number, so no list is whole.
+const SPACES: [&str; 4] = ["", " ", "  ", "   "];
 
 /// An agent as someone has spelt it, and a `TxId`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -73,34 +76,68 @@ impl<'a> TransactionName<'a> {
         agents.filter(|it| *it != right).unique().map(|it| self.under(it)).collect()
     }
 
+    /// Those of its BIC in every mix of capitals and small letters. And with the BIC in either of those, the ones
+    /// with spaces at the slash, or in quotes.
+    pub(crate) fn rare_spellings(&self) -> Vec<Reference> {
+        let (right, id) = (normal_agent(self.agent), self.id);
+        let short = right.strip_suffix(HEAD_OFFICE).filter(|it| it.len() == 8);
+        let mut all = Vec::new();
+        for agent in short.into_iter().chain([right.as_str()]) {
+            let letters = agent.bytes().positions(|it| it.is_ascii_alphabetic()).collect_vec();
+            let mut text = format!("{agent}/{id}").into_bytes();
+            all.push(hashed(&text));
+            // A Gray code reaches each mix by turning one letter.
+            for step in 1..1usize << letters.len() {
+                text[letters[step.trailing_zeros() as usize]] ^= b'a' ^ b'A';
+                all.push(hashed(&text));
+            }
+            for agent in [agent, &agent.to_ascii_lowercase()] {
+                let gaps = SPACES.iter().cartesian_product(SPACES).skip(1);
+                all.extend(
+                    gaps.map(|(left, right)| hashed([agent, left, "/", right, id].concat())),
+                );
+                all.push(hashed(quoted(&[agent, "/", id].concat())));
+            }
+        }
+        all
+    }
+
     fn short_agent(&self) -> &'a str {
         let is_same = |short: &&str| normal_agent(short) == normal_agent(self.agent);
         self.agent.get(..8).filter(is_same).unwrap_or(self.agent)
     }
 
     fn under(&self, agent: &str) -> Reference {
-        hashed(&[agent, "/", self.id].concat())
+        hashed([agent, "/", self.id].concat())
     }
 }
 
 /// Whether a gateway has made `order` for a transaction, on a network that began with `first_version`. Its
 /// memo then has a currency, its amount as a decimal, an agent and a mark. Up to version 5 there was no mark.
 pub fn is_of_transaction(order: &Order, first_version: ProtocolVersion) -> bool {
-    let amount = match &order.action {
-        Action::Pay { amount, .. } => amount.0.to_string(),
+    let (amount, memo) = match &order.action {
+        Action::Pay { amount, .. } => (*amount, &order.details.memo),
         action => return matches!(action, Action::Message(_)),
     };
-    let memo = str::from_utf8(order.details.memo.as_bytes()).unwrap_or_default();
-    let [currency, sum, agent, mark @ ..] = &memo.split(' ').collect_vec()[..] else {
-        return false;
-    };
-    currency.len() == 3
+    match agent_and_mark(memo, amount) {
+        Some((agent, None)) => first_version <= ProtocolVersion::V5 || has_shape_of_bic(agent),
+        _ => has_mark(memo, amount),
+    }
+}
+
+/// Whether a payment of `amount` with this memo is surely a transaction's.
+pub fn has_mark(memo: &Memo, amount: Amount) -> bool {
+    agent_and_mark(memo, amount).and_then(|it| it.1).is_some_and(|it| it.starts_with(['#', '~']))
+}
+
+/// `None` unless `memo` begins with a currency, `amount` as a decimal, and a third word.
+fn agent_and_mark(memo: &Memo, amount: Amount) -> Option<(&str, Option<&str>)> {
+    let mut words = str::from_utf8(memo.as_bytes()).ok()?.split(' ');
+    let (currency, sum, agent) = words.next_tuple()?;
+    let fits = currency.len() == 3
         && currency.bytes().all(|it| it.is_ascii_uppercase())
-        && sum.replacen('.', "", 1).trim_matches('0') == amount.trim_matches('0')
-        && match mark.last() {
-            Some(mark) => mark.starts_with(['#', '~']),
-            None => first_version <= ProtocolVersion::V5 || has_shape_of_bic(agent),
-        }
+        && sum.replacen('.', "", 1).trim_matches('0') == amount.0.to_string().trim_matches('0');
+    fits.then(|| (agent, words.next_back()))
 }
 
 /// A BIC or a member id in capitals. A BIC of eight letters names the head office. It never stands for

@@ -19,7 +19,8 @@ def former_spellings(genesis: Genesis, intent: Intent) -> list[bytes]:
     """Every other reference that an earlier release can have given the payment on this network."""
     if genesis.version >= 5:
         # No release that hashed white space can pay on such a network.
-        return in_quotes(intent.text) + other_spellings(intent.text) if intent.text else []
+        usual = in_quotes(intent.text) + other_spellings(intent.text) if intent.text else []
+        return [*dict.fromkeys([*usual, *(intent.rare or ())])]
     columns = in_columns(intent.text) if intent.text and genesis.version <= _LAST_VERSION else []
     return [*intent.references[1:], *columns]
 

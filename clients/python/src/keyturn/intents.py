@@ -35,6 +35,8 @@ class Intent:
     """Its name, if that is a text."""
     is_drafted: bool = False
     """Whether it withdraws a draft's line, and so has just the name that this had."""
+    rare: Sequence[bytes] | None = None
+    """The spellings of its BIC that the account has used, once those have been searched for."""
 
     @classmethod
     def of(cls, action: Action, name: str | bytes | UUID, details: Details = NO_DETAILS) -> Self:

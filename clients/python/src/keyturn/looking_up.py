@@ -128,6 +128,13 @@ def behind_claims(
     return {reference: shown[it.reference] for reference, it in claimed.items()}
 
 
+def logged_among(queries: Queries, account: Account, names: Sequence[bytes]) -> list[bytes]:
+    """Those that any node says the log has."""
+    parts = (names[at : at + _A_REQUEST] for at in range(0, len(names), _A_REQUEST))
+    logged = set[str]().union(*(_said_to_be_logged(queries, account, it) for it in parts))
+    return [it for it in names if it.hex() in logged]
+
+
 def _said_to_be_logged(queries: Queries, account: Account, names: Sequence[bytes]) -> set[str]:
     path, body = f"/v1/accounts/{account.id.hex()}/references", [it.hex() for it in names]
 

@@ -47,19 +47,36 @@ class UsedNames:
         if not (checked := [it for it in intents if _can_be_paid_again(it)]):
             return
 
-        def require(db: CheckedMap) -> bool:
+        def require(db: CheckedMap) -> None:
+            for intent in checked:
+                if db.get(account.id + intent.reference + _key(intent.details.created_ms)) is None:
+                    for name in (intent.reference, *(intent.rare or ())):
+                        if (paid := db.get(account.id + name)) is not None:
+                            raise _reused(intent, paid)
+
+        self._search(queries, account, require)
+
+    def paid_among(self, queries: Queries, account: Account, names: Sequence[bytes]) -> list[bytes]:
+        paid = list[bytes]()
+
+        def find(db: CheckedMap) -> None:
+            paid[:] = [it for it in names if db.get(account.id + it) is not None]
+
+        self._search(queries, account, find)
+        return paid
+
+    def _search(
+        self, queries: Queries, account: Account, search: Callable[[CheckedMap], None]
+    ) -> None:
+        def if_current(db: CheckedMap) -> bool:
             # The unread part may hold this very payment.
             if _mark(db, account)[0] < account.height:
                 return False
             self._built.add(account.id)
-            for intent in checked:
-                name = account.id + intent.reference
-                paid = db.get(name)
-                if paid is not None and db.get(name + _key(intent.details.created_ms)) is None:
-                    raise _reused(intent, paid)
+            search(db)
             return True
 
-        while not self._use(require):
+        while not self._use(if_current):
             self.catch_up(queries, account)
 
     def catch_up(self, queries: Queries, account: Account) -> None:

@@ -7,7 +7,7 @@ from uuid import UUID
 
 from .encoding import encode
 from .errors import Invalid
-from .transactions import TransactionName
+from .transactions import TransactionName, quoted
 
 Reference = Annotated[bytes, 16]
 Name = str | bytes | UUID
@@ -74,6 +74,19 @@ def other_spellings(text: str) -> list[bytes]:
     return [_hashed(it) for it in spellings if it != text.strip()]
 
 
+def has_bic(text: str | None) -> bool:
+    """Whether it names a transaction with a BIC, in any spelling."""
+    name = TransactionName.in_text(text or "")
+    return name is not None and name.has_bic
+
+
+def rare_spellings(text: str | None) -> list[bytes]:
+    """The references of up to 2,367 more spellings of that transaction."""
+    name, own = TransactionName.in_text(text or ""), (text or "").strip()
+    spellings = name.rare_spellings() if name and name.has_bic else ()
+    return [_hashed(it) for it in spellings if it != own]
+
+
 def of_transaction(text: str | None) -> bytes | None:
     """The reference of the transaction whose claim may have that of `text`."""
     name = TransactionName.in_text(text or "")
@@ -102,7 +115,7 @@ def known_as(name: str | bytes | UUID) -> list[bytes]:
         # No release has hashed 32 bare hex digits.
         spellings = [spelling for spelling in {name, text} if not _HEX.fullmatch(spelling)]
         spellings += [before + text + after for before, after in _PADDINGS]
-        spellings += map(_quoted, (text, name))
+        spellings += map(quoted, (text, name))
     if is_literal:
         text = str(UUID(bytes=reference))
         spellings += [text, text.upper(), f"{{{text}}}", f"{{{text.upper()}}}", f"urn:uuid:{text}"]
@@ -121,11 +134,7 @@ def in_columns(name: str) -> list[bytes]:
 
 
 def in_quotes(name: str) -> list[bytes]:
-    return list(dict.fromkeys(_hashed(_quoted(it)) for it in (name.strip(), name)))
-
-
-def _quoted(text: str) -> str:
-    return '"' + text.replace('"', '""') + '"'
+    return list(dict.fromkeys(_hashed(quoted(it)) for it in (name.strip(), name)))
 
 
 def _hashed(text: str) -> bytes:

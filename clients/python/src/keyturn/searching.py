@@ -10,13 +10,14 @@ from dataclasses import replace
 from . import frozen_list, old_records
 from .columns import with_columns
 from .earlier import receipts_of, results_of
-from .errors import Invalid, NodeError, OrdersPruned, Timeout
+from .errors import Invalid, NodeError, OrdersPruned, Timeout, unless_refused
 from .intents import Intent, NewReference, require_fit
 from .log import LogEntry
 from .looking_up import (
     behind_claims,
     claimed_among,
     fates,
+    logged_among,
     own_entries,
     shown_by_nodes,
     under_former_spellings,
@@ -29,6 +30,7 @@ from .past import OPENING, Mark, Use, Uses, orders_since
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
 from .references import of_transaction, other_spellings, right_spelling
+from .respelling import with_rare_spellings
 from .results import Conflict, Result, TooOld, is_claim
 from .runs import Run
 from .transfers import Cancel, last_valid_of
@@ -63,8 +65,10 @@ class Search:
 
     def sort(self, account: Account, intents: Sequence[Intent]) -> Sorted:
         self._require_fit(account, intents)
+        intents = self._respelt(account, intents)
         if account.dated:
             results = under_the_floor(self._queries, account, intents)
+            results |= fates(self._queries, account, [it for it in intents if it.rare])
             # "Too old" advises a new payment, so the reference must have paid under no other time.
             ended = {name: it for name, it in results.items() if not isinstance(it, TooOld)}
             results |= self._refuse_redated(account, _without(intents, ended))
@@ -156,6 +160,7 @@ class Search:
 
         A transaction's claim is no outcome of a text, and stands for the transaction's own.
         """
+        (name,) = self._respelt(account, [name])
         found = self._outcomes(account, name, since)
         if (transaction := of_transaction(name.text)) is None:
             return found
@@ -164,6 +169,19 @@ class Search:
         if not others and (is_claimed or under_namesakes(self._queries, account, [name])):
             return self._outcomes(account, Intent(Cancel(), [transaction]), since)
         return others
+
+    def _respelt(self, account: Account, intents: Sequence[Intent]) -> Sequence[Intent]:
+        def used_among(names: Sequence[bytes]) -> list[bytes]:
+            used = logged_among(self._queries, account, names) if account.has_logged else []
+            # The search for the usual spellings stops each payment that such a gap must stop.
+            with unless_refused("pruned"):
+                if account.dated:
+                    used += self._names.paid_among(self._queries, account, names)
+                else:
+                    used += (it.reference for it in self._unlogged(account).find(names))
+            return [*dict.fromkeys(used)]
+
+        return with_rare_spellings(self._queries, account, intents, used_among)
 
     def _outcomes(
         self, account: Account, name: Intent, since: int
@@ -177,7 +195,8 @@ class Search:
         is_late = since > 1 or account.dated
         earlier = [] if is_late else among(self._unlogged(account))
         if account.log_since and not account.dated:
-            for reference in (name.reference, *other_spellings(name.text or "")):
+            others = [*other_spellings(name.text or ""), *(name.rare or ())]
+            for reference in (name.reference, *others):
                 shown = shown_by_nodes(queries, account, [Intent(Cancel(), [reference])])
                 match shown.get(reference):
                     case (VerifiedReceipt() as first) | Conflict(first=first):

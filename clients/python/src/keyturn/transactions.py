@@ -1,6 +1,8 @@
 """The name of an ISO 20022 transaction with no UETR: its debtor agent, a slash and its `TxId`."""
 
 import re
+from collections.abc import Iterator
+from itertools import islice, product
 from typing import NamedTuple, Self
 
 # The codes of ISO 3166-1, and Kosovo's in BICs. All clients must agree on them.
@@ -18,6 +20,8 @@ _COUNTRIES = (
 _BIC = re.compile("[A-Z0-9]{4}([A-Z]{2})[A-Z0-9]{2}(?:[A-Z0-9]{3})?")
 # The longest agent and `TxId` in a message.
 _MAX_CHARS = 35
+# What is searched for on each side of the slash. A text can have any number, so no list is whole.
+_SPACES = ("", " ", "  ", "   ")
 
 
 class TransactionName(NamedTuple):
@@ -50,6 +54,22 @@ class TransactionName(NamedTuple):
         short = self.agent[:8] if _normal(self.agent[:8]) == right else self.agent
         agents = (right, short, self.agent, short.upper(), short.lower(), right.lower())
         return [f"{it}/{self.id}" for it in dict.fromkeys(agents)]
+
+    def rare_spellings(self) -> Iterator[str]:
+        """Its BIC in every mix of capitals and small letters. And with the BIC in either of those,
+        the texts with spaces at the slash, or in quotes."""
+        right = _normal(self.agent)
+        for agent in [right[:8], right] if right[8:] == "XXX" else [right]:
+            for letters in product(*({it, it.lower()} for it in agent)):
+                yield f"{''.join(letters)}/{self.id}"
+            for cased in (agent, agent.lower()):
+                gaps = islice(product(_SPACES, repeat=2), 1, None)
+                yield from (f"{cased}{before}/{after}{self.id}" for before, after in gaps)
+                yield quoted(f"{cased}/{self.id}")
+
+
+def quoted(text: str) -> str:
+    return '"' + text.replace('"', '""') + '"'
 
 
 def _normal(agent: str) -> str:

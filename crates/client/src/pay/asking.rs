@@ -49,7 +49,7 @@ impl Asking<'_> {
         let (light, id) = (self.light, self.sender.id());
         Ok(match question {
             Question::Sender => Reply::Sender(light.live_sender(id).await?),
-            Question::Earlier(places) => Box::pin(self.earlier(&places)).await?,
+            Question::Earlier(places, more) => Box::pin(self.earlier(&places, more)).await?,
             Question::Log(references) => {
                 Reply::Entries(self.logged(&references, Awaited::All).await?)
             }
@@ -59,6 +59,18 @@ impl Asking<'_> {
                 }
                 Source::Nodes | Source::Signed => self.logged(&others, Awaited::All).await?,
             }),
+            Question::RareSpellings(places) => {
+                let named = |it: &Payment| Some((it.name.any_text()?.clone(), it.amount()));
+                let names =
+                    places.iter().map(|&it| named(&self.payments[it]).expect("it has a BIC"));
+                let asked = match self.source {
+                    Source::Index { asked, .. } => Some(asked),
+                    Source::Nodes | Source::Signed => None,
+                };
+                let wallet = self.search.wallet.as_deref();
+                let used = light.used_spellings(self.sender, names.collect(), asked, wallet);
+                Reply::RareSpellings(Box::pin(used).await?)
+            }
             Question::Fates { sought, wanted, proof, is_new } => {
                 // First, so that the mark is not above the state.
                 let is_lasting = sought.iter().all(|it| it.dating == Dating::Lasting);

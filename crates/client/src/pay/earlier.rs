@@ -35,17 +35,21 @@ impl Light {
 }
 
 impl Asking<'_> {
-    pub(super) async fn earlier(&self, places: &[usize]) -> Result<Reply> {
+    pub(super) async fn earlier(
+        &self,
+        places: &[usize],
+        more: Vec<(Reference, u32)>,
+    ) -> Result<Reply> {
         let Search { since, after, wallet } = self.search;
-        let whole = self.found(places, Extent::Whole(wallet.as_deref())).await;
+        let whole = self.found(places, &more, Extent::Whole(wallet.as_deref())).await;
         let may_skip =
             matches!(self.source, Source::Signed) && (*since > Height::GENESIS || after.is_some());
         let (found, coverage) = match whole {
             Err(error) if error.is_pruned() && may_skip => {
-                let wanted = &self.wanted(places, Vec::new());
+                let wanted = &self.wanted(places, more.clone());
                 let recorded = self.light.recorded_orders(self.sender.id(), wanted);
                 let recorded = with_places(recorded, wanted);
-                match self.found(places, Extent::Since(*since, *after)).await {
+                match self.found(places, &more, Extent::Since(*since, *after)).await {
                     Err(error) if error.is_pruned() => (recorded, Coverage::Unread),
                     found => ([found?, recorded].concat(), Coverage::Lives),
                 }
@@ -67,7 +71,12 @@ impl Asking<'_> {
         Wanted::new(places.iter().flat_map(of).chain(more))
     }
 
-    async fn found(&self, places: &[usize], extent: Extent<'_>) -> Result<Vec<(usize, Sent)>> {
+    async fn found(
+        &self,
+        places: &[usize],
+        more: &[(Reference, u32)],
+        extent: Extent<'_>,
+    ) -> Result<Vec<(usize, Sent)>> {
         let (light, sender) = (self.light, self.sender);
         let wanted = match self.source {
             Source::Index { sieve, .. } => {
@@ -76,11 +85,11 @@ impl Asking<'_> {
                         .earlier_references(&self.payments[place].name)
                         .map(move |it| (it, place as u32))
                 };
-                let all = places.iter().flat_map(of);
+                let all = places.iter().flat_map(of).chain(more.iter().copied());
                 Wanted::new(all.filter(|it| sieve.is_none_or(|sieve| sieve.may_have(it.0))))
             }
             Source::Nodes | Source::Signed => {
-                self.wanted(places, self.columns(places, extent).await?)
+                self.wanted(places, [&self.columns(places, extent).await?, more].concat())
             }
         };
         if wanted.references().next().is_none() {

@@ -111,7 +111,7 @@ impl Name {
 
     /// Whether it names a transaction with a BIC, in any spelling.
     pub(super) fn has_bic(&self) -> bool {
-        self.any_text().and_then(|it| it.transaction()).is_some_and(|it| it.has_bic())
+        self.any_text().is_some_and(ReferenceText::has_bic)
     }
 
     pub(super) fn is_lasting(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use keyturn_chain::{
-    AccountId, Action, Details, End, Height, Life, Order, Pledge, Reference, Verdict,
+    AccountId, Action, Amount, Details, End, Height, Life, Order, Pledge, Reference, Verdict,
 };
 use keyturn_crypto::MessageKey;
 use keyturn_names::Claim;
@@ -65,6 +65,15 @@ impl Payment {
 
     pub fn reference(&self) -> Reference {
         self.name.reference()
+    }
+
+    /// What it pays or holds.
+    pub(super) fn amount(&self) -> Option<Amount> {
+        match &self.action {
+            Action::Pay { amount, .. } | Action::Hold { amount, .. } => Some(*amount),
+            Action::Message(message) => message.purpose.amount(),
+            _ => None,
+        }
     }
 
     /// The order that makes this payment alone, or that is its member of a bulk.

@@ -3,10 +3,12 @@
 //! (journal/proving-unpaid.md).
 
 mod names;
+mod plain;
 
 use std::collections::HashSet;
 use std::convert::Infallible;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -21,6 +23,7 @@ pub use self::names::UsedNames;
 pub(crate) use self::names::{Currency, OpenNames, is_received};
 use super::run::{Item, Run, RunName};
 use crate::light::off_thread;
+use crate::log::Sender;
 use crate::{Light, Result};
 
 /// The directories of a lasting account's index, and of release 0.4.1's, which lacks what it has received.
@@ -94,6 +97,12 @@ pub(crate) struct Bookmark {
     pub hash: Hash,
 }
 
+impl Bookmark {
+    fn of(sender: &Sender) -> Self {
+        Self { through: sender.height, hash: sender.account.posting.entries_hash }
+    }
+}
+
 /// The runs have every reference that the account has used under protocol version 5, up to the mark.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Manifest {
@@ -103,6 +112,20 @@ struct Manifest {
 
 #[derive(Clone)]
 struct Index(PathBuf);
+
+#[derive(Clone)]
+struct Stored {
+    runs: Arc<[Run<Fingerprint>]>,
+    mark: Bookmark,
+}
+
+impl Stored {
+    fn open(index: &Index) -> io::Result<Self> {
+        let manifest = index.manifest()?;
+        let runs = manifest.runs.into_iter().map(|name| index.run(name));
+        Ok(Self { runs: runs.collect::<io::Result<_>>()?, mark: manifest.mark })
+    }
+}
 
 impl Index {
     fn manifest(&self) -> io::Result<Manifest> {
@@ -165,6 +188,33 @@ impl Index {
         files::replace(&self.0.join(MANIFEST), &[&Hash::raw(&manifest).0, &manifest[..]].concat())
     }
 
+    /// Brings it up to `mark`, given all that is `new` since `base`.
+    fn store(
+        &self,
+        base: Option<Stored>,
+        mut new: Vec<Fingerprint>,
+        mark: Bookmark,
+    ) -> io::Result<Stored> {
+        files::create_directory(&self.0, 0o700)?;
+        let _lock = DirectoryLock::try_lock(&self.0)?;
+        let start = base.as_ref().map(|it| it.mark.through);
+        let runs = match Stored::open(self) {
+            Ok(ahead) if ahead.mark.through >= mark.through => return Ok(ahead),
+            Ok(found) if Some(found.mark.through) >= start => {
+                found.runs.iter().map(|it| it.name).collect()
+            }
+            // The directory was deleted or put back, and this process still has the files open.
+            _ => {
+                for item in base.iter().flat_map(|it| it.runs.iter()).flat_map(Run::items) {
+                    new.push(item?);
+                }
+                Vec::new()
+            }
+        };
+        self.extend(runs, new, mark)?;
+        Stored::open(self)
+    }
+
     /// Has it built anew if `error` means damage.
     fn discard_after(&self, error: &io::Error) {
         if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound) {
@@ -221,14 +271,20 @@ impl Light {
             }
         };
         let (index, is_dated) = (self.index_of(&sender), sender.floor().is_some());
-        loop {
-            let reached = match is_dated {
-                true => index.catch_up().await,
-                false => index.follow(&sender, read_at).await,
-            };
-            let pause = if reached.is_ok() || is_dated { PERIOD } else { PAUSE_AFTER_FAILURE };
-            on_step(reached);
-            sleep(pause).await;
+        let follow = async {
+            loop {
+                let reached = match is_dated {
+                    true => index.catch_up().await,
+                    false => index.follow(&sender, read_at).await,
+                };
+                let pause = if reached.is_ok() || is_dated { PERIOD } else { PAUSE_AFTER_FAILURE };
+                on_step(reached);
+                sleep(pause).await;
+            }
+        };
+        tokio::select! {
+            never = follow => never,
+            never = index.plain().follow(self, &index) => never,
         }
     }
 }

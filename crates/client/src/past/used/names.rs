@@ -15,14 +15,14 @@ use std::{fmt, io};
 use futures_util::future::join_all;
 use keyturn_api::CommitQuery;
 use keyturn_chain::{AccountId, AccountKind, Entry, Height, Outcome, Reason, Reference, encode};
-use keyturn_files::{DirectoryLock, FileError, files};
+use keyturn_files::FileError;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::{Bookmark, Fingerprint, Index, LASTING, LASTING_OF_0_4};
+use super::plain::PlainPayments;
+use super::{Bookmark, Fingerprint, Index, LASTING, LASTING_OF_0_4, Stored};
 use crate::light::off_thread;
 use crate::log::Sender;
-use crate::past::run::Run;
 use crate::{Error, Light, Notice, Result, Statement};
 
 /// New fingerprints wait in memory for this long, or until there are this many.
@@ -68,6 +68,8 @@ impl fmt::Debug for OpenNames {
 struct Shared {
     kind: AccountKind,
     known: Mutex<Known>,
+    /// It gets each page that is read for this index.
+    plain: Arc<PlainPayments>,
     /// Held while the statement is read.
     reading: tokio::sync::Mutex<()>,
     /// Held while the directory is written, which no search waits for. It has the time of the last attempt.
@@ -84,20 +86,6 @@ struct Known {
     current_at: Option<Instant>,
     /// Whether it has ever reached the newest block. Nobody has accepted a hole that comes later.
     was_built: bool,
-}
-
-#[derive(Clone)]
-struct Stored {
-    runs: Arc<[Run<Fingerprint>]>,
-    mark: Bookmark,
-}
-
-impl Stored {
-    fn open(index: &Index) -> io::Result<Self> {
-        let manifest = index.manifest()?;
-        let runs = manifest.runs.into_iter().map(|name| index.run(name));
-        Ok(Self { runs: runs.collect::<io::Result<_>>()?, mark: manifest.mark })
-    }
 }
 
 fn of_name(reference: Reference, created: Option<u64>) -> Fingerprint {
@@ -220,7 +208,8 @@ impl Light {
             let stored = index.as_ref().and_then(|it| Stored::open(it).ok());
             let mark = stored.as_ref().map(|it| it.mark);
             let known = Mutex::new(Known { mark, stored, ..Known::default() });
-            Arc::new(Shared { kind, known, reading: ().into(), storing: None.into() })
+            let plain = PlainPayments::open(self, account).into();
+            Arc::new(Shared { kind, known, plain, reading: ().into(), storing: None.into() })
         });
         UsedNames { light: self.clone(), account, index, shared: shared.clone() }
     }
@@ -230,6 +219,27 @@ impl UsedNames {
     /// Whether it has read the whole statement, and has found no hole since.
     pub fn is_built(&self) -> bool {
         self.shared.known.lock().current_at.is_some()
+    }
+
+    pub(super) fn plain(&self) -> &Arc<PlainPayments> {
+        &self.shared.plain
+    }
+
+    /// `None` unless it is built.
+    pub(super) fn mark(&self) -> Option<Bookmark> {
+        let known = self.shared.known.lock();
+        known.current_at.and(known.mark)
+    }
+
+    /// A place in the statement that is as new as `currency`. It builds no index.
+    pub(super) async fn mark_at(&self, currency: Currency) -> Result<Bookmark> {
+        if self.is_built()
+            && let Ok((mark, _)) = self.search(Vec::new(), currency).await
+        {
+            return Ok(mark);
+        }
+        let (proof, header) = self.light.quick_account(self.account).await?;
+        Ok(Bookmark { through: header.height, hash: proof.account.posting.entries_hash })
     }
 
     /// For each reference and `created`: whether an order under that reference has taken effect, and
@@ -386,7 +396,7 @@ impl UsedNames {
     /// Reads through the verified height `tip`, which was not below the newest block at `current_at`.
     async fn read_to(&self, sender: &Sender, tip: Height, current_at: Instant) -> Result<Height> {
         let is_dated = self.shared.kind == AccountKind::Dated;
-        let proved = Bookmark { through: sender.height, hash: sender.account.posting.entries_hash };
+        let proved = Bookmark::of(sender);
         loop {
             let (mark, was_built) = {
                 let mut known = self.shared.known.lock();
@@ -553,6 +563,7 @@ impl UsedNames {
 
     /// Moves on from the mark `before`, to the end of `page` or else to `end`.
     fn take_in(&self, before: Option<Bookmark>, page: Option<Statement>, end: Bookmark) {
+        page.iter().for_each(|it| self.shared.plain.take_in(&self.light, it));
         let new =
             Vec::from_iter(page.iter().flat_map(|it| fingerprints(self.shared.kind, &it.entries)));
         let reached =
@@ -590,7 +601,7 @@ impl UsedNames {
             (index, known.stored.clone(), Vec::from_iter(known.recent.iter().copied()), mark)
         };
         let (before, written) = (base.as_ref().map(|it| it.mark), new.clone());
-        let stored = off_thread(move || store(&index, base, new, mark)).await;
+        let stored = off_thread(move || index.store(base, new, mark)).await;
         *stored_at = Some(Instant::now());
         let mut known = self.shared.known.lock();
         // It may have started anew meanwhile.
@@ -609,33 +620,6 @@ impl UsedNames {
         let mut known = self.shared.known.lock();
         *known = Known { was_built: known.was_built, ..Known::default() };
     }
-}
-
-/// Brings `index` up to `mark`, given all that is `new` since `base`.
-fn store(
-    index: &Index,
-    base: Option<Stored>,
-    mut new: Vec<Fingerprint>,
-    mark: Bookmark,
-) -> io::Result<Stored> {
-    files::create_directory(&index.0, 0o700)?;
-    let _lock = DirectoryLock::try_lock(&index.0)?;
-    let start = base.as_ref().map(|it| it.mark.through);
-    let runs = match Stored::open(index) {
-        Ok(ahead) if ahead.mark.through >= mark.through => return Ok(ahead),
-        Ok(found) if Some(found.mark.through) >= start => {
-            found.runs.iter().map(|it| it.name).collect()
-        }
-        // The directory was deleted or put back, and this process still has the files open.
-        _ => {
-            for item in base.iter().flat_map(|it| it.runs.iter()).flat_map(Run::items) {
-                new.push(item?);
-            }
-            Vec::new()
-        }
-    };
-    index.extend(runs, new, mark)?;
-    Stored::open(index)
 }
 
 #[cfg(test)]

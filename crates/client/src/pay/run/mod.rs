@@ -98,17 +98,20 @@ enum Check {
     Claim,
     /// To the chain each spelling of a name is a reference of its own (journal/one-name-for-a-payment.md).
     Spellings,
+    /// A name with a BIC has too many to ask for. If the account has used a rare one, the checks begin again with it.
+    RareSpellings,
     /// A misspelt text makes no new payment.
     Misspelt,
 }
 
-const CHECKS: [Check; 7] = [
+const CHECKS: [Check; 8] = [
     Check::Earlier,
     Check::Fate,
     Check::Floor,
     Check::Reuse,
     Check::Claim,
     Check::Spellings,
+    Check::RareSpellings,
     Check::Misspelt,
 ];
 
@@ -144,6 +147,7 @@ enum Wait {
     Fate,
     Reuse,
     Spellings,
+    RareSpellings,
     /// The statement, for its [`Doubt`].
     Proof,
     /// It is too old. That advises a new payment, so it takes a reference that has paid under no other time.
@@ -154,7 +158,7 @@ enum Wait {
     Room,
 }
 
-const WAITS: [Wait; 11] = [
+const WAITS: [Wait; 12] = [
     Wait::Log,
     Wait::Orders,
     Wait::Sender,
@@ -162,6 +166,7 @@ const WAITS: [Wait; 11] = [
     Wait::Fate,
     Wait::Reuse,
     Wait::Spellings,
+    Wait::RareSpellings,
     Wait::Proof,
     Wait::LastUse,
     Wait::Holder,
@@ -218,6 +223,8 @@ pub(super) struct Run<'a> {
     coverage: Coverage,
     /// The orders that have been read, or why they cannot be.
     orders: HashMap<TransferId, Result<Order>>,
+    /// By place, the rare spellings of a name that the account has used.
+    rare: HashMap<usize, Vec<Reference>>,
     sending: attempts::Sending,
     /// The places that have ended since the shell last asked, and how many have not.
     ended: Vec<usize>,
@@ -248,6 +255,7 @@ impl<'a> Run<'a> {
             queues: Default::default(),
             ready: VecDeque::new(),
             orders: HashMap::new(),
+            rare: HashMap::new(),
             sending: attempts::Sending::default(),
             ended: Vec::new(),
             failure: None,
@@ -291,9 +299,14 @@ impl<'a> Run<'a> {
             _ if marks.has_passed => None,
             Check::Earlier => waits(Wait::Earlier, self.sender.account.sent().count > 0),
             Check::Fate => waits(Wait::Fate, !matches!(goal, Goal::Share { .. } | Goal::List)),
+            Check::Claim | Check::RareSpellings if self.rare.contains_key(&place) => None,
             Check::Claim => self.claim(place).map(|_| State::Claimable),
             Check::Spellings => {
                 waits(Wait::Spellings, !marks.is_looked_up && self.has_spellings(place))
+            }
+            Check::RareSpellings => {
+                let is_old = self.setup.first_version < ProtocolVersion::V7;
+                waits(Wait::RareSpellings, is_old && !marks.is_looked_up && name.has_bic())
             }
             Check::Misspelt => {
                 let right = name.text().filter(|_| !is_signed)?.right_spelling()?;

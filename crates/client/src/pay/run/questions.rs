@@ -18,8 +18,9 @@ const NAMED: usize = 16;
 pub(in crate::pay) enum Question {
     /// The account's present state.
     Sender,
-    /// Its orders from before protocol version 5 under any name of the payments at these places.
-    Earlier(Vec<usize>),
+    /// Its orders from before protocol version 5 under any name of the payments at these places, and under
+    /// these further references of some.
+    Earlier(Vec<usize>, Vec<(Reference, u32)>),
     /// The log's entries under these references.
     Log(Vec<Reference>),
     /// Those under `others`, as far as `payers` can have made them before the payments were asked for. A halted
@@ -29,6 +30,8 @@ pub(in crate::pay) enum Question {
         own: Vec<Reference>,
         payers: Payers,
     },
+    /// The rare spellings that the account may have paid under, of the names at these places.
+    RareSpellings(Vec<usize>),
     /// The outcomes of these payments, or the proof that they have had none. It takes the account's state at
     /// hand if `is_new` is `None`, and else a recent one or a new one.
     Fates {
@@ -65,6 +68,7 @@ pub(in crate::pay) enum Reply {
     Earlier(Vec<(usize, Result<Seen>)>, Coverage),
     /// For `Log` and `Spellings`. Nothing proves that there are no others.
     Entries(Vec<Sent>),
+    RareSpellings(Vec<Vec<Reference>>),
     Fates(Sender, Findings),
     Uses(Vec<[bool; 2]>),
     Orders(Vec<Result<Order>>),
@@ -112,6 +116,7 @@ impl Run<'_> {
             each.flat_map(|(all, place)| all.into_iter().map(move |it| (it, place))).collect()
         };
         let others = match wait {
+            Wait::Earlier => others(Self::rare_spellings),
             Wait::Log => others(Self::next_lookup),
             Wait::Spellings => others(Self::spellings),
             Wait::Fate | Wait::Proof | Wait::Reuse => others(Self::former),
@@ -139,7 +144,8 @@ impl Run<'_> {
         };
         match wait {
             Wait::Sender => Question::Sender,
-            Wait::Earlier => Question::Earlier(places.clone()),
+            Wait::Earlier => Question::Earlier(places.clone(), others.clone()),
+            Wait::RareSpellings => Question::RareSpellings(places.clone()),
             Wait::Log => Question::Log(other_references()),
             Wait::Orders => {
                 let needed = places.iter().filter_map(|&place| self.needed_order(place));
@@ -195,13 +201,18 @@ impl Run<'_> {
     fn former(&self, place: usize) -> Vec<Reference> {
         let name = &self.payments[place].name;
         if !matches!(self.setup.goal, Goal::Share { .. } | Goal::Whole) {
-            return name.former();
+            return [name.former(), self.rare_spellings(place)].concat();
         }
         // Release 0.4.0 took a text in quotes, and cannot run a network that began after version 5.
         let text = name.any_text().filter(|_| self.setup.first_version <= ProtocolVersion::V5);
         let mut former = name.live_spellings();
         former.extend(text.map(|it| it.in_quotes()));
+        former.extend(self.rare_spellings(place));
         former
+    }
+
+    fn rare_spellings(&self, place: usize) -> Vec<Reference> {
+        self.rare.get(&place).cloned().unwrap_or_default()
     }
 
     /// Those of them that the log may have and that no other check asks for, and its text's namesake.
@@ -271,6 +282,16 @@ impl Run<'_> {
                 for &place in places {
                     let seen = found.remove(&place).unwrap_or_default();
                     self.weigh(place, Evidence::after(Check::Spellings, seen));
+                }
+            }
+            (_, Ok(Reply::RareSpellings(used))) => {
+                for (&place, used) in places.iter().zip(used) {
+                    if used.is_empty() {
+                        self.check_after(place, Check::RareSpellings);
+                    } else {
+                        self.rare.insert(place, used);
+                        self.check_from(place, Check::Earlier);
+                    }
                 }
             }
             (_, Ok(Reply::Fates(sender, findings))) => {

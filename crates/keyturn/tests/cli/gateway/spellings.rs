@@ -118,12 +118,66 @@ fn what_an_earlier_release_has_just_paid_under_another_spelling_is_not_paid_agai
     assert_eq!(balance(&sandbox), 700);
 }
 
+/// How an earlier release may have spelt what comes before a `TxId`.
+const RARE: [&str; 5] =
+    ["AaaaDEff/", "aAAADEFFxXx/", "AAAADEFF /", "aaaadeffxxx/   ", "AAAADEFFXXX / "];
+
+#[test]
+fn every_route_meets_what_an_earlier_release_paid_in_mixed_case_or_with_spaces() {
+    let (sandbox, _net) = with_bank(&at_version(6, quick(1)));
+    let (first, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
+    let pay = |number: usize| {
+        ok(first.pay(&order(&hashed(&format!("{}TX-{number}", RARE[number])), 100)))["id"].take()
+    };
+    let mut paid = Vec::from_iter((0..2).map(pay));
+    // The second gateway finds those in the statement, and the others as soon as they are paid.
+    let second = start(&sandbox, "BBBBFRPP", "test:1");
+    until("it has its index", || second.metric("indexed_height") > 0);
+    for number in 0..RARE.len() {
+        paid.extend((number >= 2).then(|| pay(number)));
+        let (id, text) = (&paid[number], format!("AAAADEFFXXX/TX-{number}"));
+        for gateway in [&second, &first] {
+            assert_eq!(
+                met(gateway, &by_txid().replace("TX-1", &format!("TX-{number}"))),
+                "settled"
+            );
+            assert_eq!(&ok(gateway.pay(&order(&text, 100)))["id"], id);
+            assert_eq!(
+                &gateway.read(&format!("/v1/payments/{}", text.replace('/', "%2F")))["id"],
+                id
+            );
+        }
+        for command in commands(&sandbox, &text) {
+            let said = sandbox.ok(&command);
+            assert!(&said["id"] == id || said["earlier"] == 1, "{command}: {said}");
+        }
+    }
+    assert_eq!(statuses(&second, &by_txid().replace("TX-1", "TX-9")), "ACSC");
+    assert_eq!(balance(&sandbox), 400);
+}
+
+#[test]
+fn a_dated_payment_in_mixed_case_is_not_paid_again() {
+    let sandbox = Sandbox::new();
+    let _net = sandbox.network(&at_version(6, quick(1)));
+    sandbox.ok("account new bank --suite classical --dated");
+    let time =
+        sandbox.ok("account open bank --from test:0 --amount 1000")["time"].as_u64().unwrap();
+    let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
+    let dated = |text: &str, time: u64| gateway.pay(&with(&order(text, 100), "created", time));
+    let paid = ok(dated(&hashed("AaaaDEff/TX-1"), time));
+    assert_eq!(ok(dated(RIGHT, time))["id"], paid["id"]);
+    refused(409, "reused", dated(RIGHT, time + 1));
+    assert_eq!(post(&gateway, &by_txid()).0, 409);
+    assert_eq!(balance(&sandbox), 900);
+}
+
 #[test]
 #[should_panic(expected = "both have paid")]
-fn known_limit_a_transaction_meets_what_an_earlier_release_paid_in_mixed_case() {
-    let (sandbox, _net) = with_bank(&quick(1));
+fn known_limit_a_transaction_meets_what_an_earlier_release_paid_with_any_spaces() {
+    let (sandbox, _net) = with_bank(&at_version(6, quick(1)));
     let gateway = start(&sandbox, "BBBBFRPP", "test:1");
-    ok(gateway.pay(&orders(&sandbox)(&hashed("AaaaDEff/TX-1"), 100)));
+    ok(gateway.pay(&orders(&sandbox)(&hashed("AAAADEFF/    TX-1"), 100)));
     statuses(&gateway, &by_txid());
     assert_eq!(balance(&sandbox), 900, "both have paid");
 }
@@ -195,7 +249,7 @@ fn no_new_payment_asks_the_log_also_on_an_upgraded_network() {
 
 #[test]
 fn with_its_statement_pruned_a_gateway_asks_the_log_for_other_spellings() {
-    let (sandbox, net) = with_bank(&quick(1));
+    let (sandbox, net) = with_bank(&at_version(6, quick(1)));
     let (first, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
     let is_pruned = Arc::new(AtomicBool::new(false));
     let pruned =
@@ -205,11 +259,11 @@ fn with_its_statement_pruned_a_gateway_asks_the_log_for_other_spellings() {
     let gateway = Gateway::start(&sandbox, &options);
     until("it has its index", || gateway.metric("indexed_height") > 0);
     is_pruned.store(true, Ordering::Relaxed);
-    for number in 1..=2 {
-        ok(first.pay(&order(&hashed(&format!("aaaadeff/TX-{number}")), 100)));
+    for (number, agent) in [(1, "aaaadeff"), (2, "aaaadeff"), (5, "aaaaDEffXxX")] {
+        ok(first.pay(&order(&hashed(&format!("{agent}/TX-{number}")), 100)));
         assert_eq!(met(&gateway, &by_txid().replace("TX-1", &format!("TX-{number}"))), "settled");
     }
     assert_eq!(statuses(&gateway, &by_txid().replace("TX-1", "TX-3")), "ACSC");
     refused(400, "malformed", gateway.pay(&order("aaaadeff/TX-4", 1)));
-    assert_eq!(balance(&sandbox), 700);
+    assert_eq!(balance(&sandbox), 600);
 }

@@ -56,7 +56,8 @@ impl World {
             Kind::Text | Kind::Hold | Kind::Leg if takes_quotes => format!("\"bill {bill}\""),
             Kind::Text | Kind::Hold | Kind::Leg => format!("bill {bill}"),
             Kind::Bic => {
-                format!("{}/{bill}", ["AAAADEFF", "aaaadeff"].choose(&mut self.random).unwrap())
+                let agents = ["AAAADEFF/", "aaaadeff/", "AaaaDEffxXx/", "AAAADEFF / "];
+                format!("{}{bill}", agents.choose(&mut self.random).unwrap())
             }
             Kind::Contested => format!("AAAADEFF/{bill}"),
             Kind::MemberId => format!("alder/{bill}"),

@@ -1,10 +1,11 @@
 //! What a shell could tell a run. Each answer is as old as its question allows.
 
 use keyturn_api::ErrorCode;
-use keyturn_chain::{Height, Order, Reference, Transfer};
+use keyturn_chain::{Amount, Height, Order, Reference, Transfer};
 use keyturn_ledger::{Admissibility, Refusal};
 use rand::RngExt;
 
+use super::bills::bill_of;
 use super::chain::WINDOW;
 use super::{Call, World};
 use crate::fate::{Findings, Proof};
@@ -38,10 +39,10 @@ impl World {
         }
         Ok(match question {
             Question::Sender => Reply::Sender(self.chain.sender(age)),
-            Question::Earlier(_) | Question::Uses { .. } if is_pruned => {
+            Question::Earlier(..) | Question::Uses { .. } if is_pruned => {
                 return Err(said(ErrorCode::Pruned));
             }
-            Question::Earlier(places) => {
+            Question::Earlier(places, more) => {
                 let mut found = Vec::new();
                 for (order, record, _) in &self.chain.orders {
                     let sent = Sent { reference: order.reference, record: *record };
@@ -49,6 +50,7 @@ impl World {
                         let name = &call.payments[place].name;
                         name.reference() == sent.reference
                             || name.former().contains(&sent.reference)
+                            || more.contains(&(sent.reference, place as u32))
                     };
                     let is_earlier = record.height < call.sender.log_since;
                     let places = places.iter().copied().filter(|it| is_earlier && has_it(it));
@@ -69,6 +71,18 @@ impl World {
                     None
                 };
                 Reply::Entries(self.logged(&others, end.unwrap_or(call.asked)))
+            }
+            Question::RareSpellings(places) => {
+                let used = |place: usize| {
+                    let payment = &call.payments[place];
+                    let has_amount = |order: &Order| bill_of(order).map(Amount) == payment.amount();
+                    let orders = self.chain.orders.iter().filter(|it| it.1.height <= call.asked);
+                    let orders = Vec::from_iter(orders.map(|it| &it.0).filter(|it| has_amount(it)));
+                    let text = payment.name.any_text().filter(|_| !orders.is_empty());
+                    let all = text.into_iter().flat_map(|it| it.rare_spellings());
+                    all.filter(|&it| orders.iter().any(|order| order.reference == it)).collect()
+                };
+                Reply::RareSpellings(places.into_iter().map(used).collect())
             }
             Question::Fates { sought, wanted, proof, is_new } => {
                 let sender = match is_new {
