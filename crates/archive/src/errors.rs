@@ -9,7 +9,7 @@ pub const COLD: io::ErrorKind = io::ErrorKind::ResourceBusy;
 /// The kind of the error for an object that the store keeps failing to give, while it answers for others.
 pub(crate) const ROTTEN: io::ErrorKind = io::ErrorKind::NotSeekable;
 
-/// The kind of the error for a store that says "try later", or that does not answer to the end.
+/// The kind of the error for a store that says "try later", or that falls silent.
 pub(crate) const AWAY: io::ErrorKind = io::ErrorKind::TimedOut;
 
 /// Whether an object is absent or is not what was written.

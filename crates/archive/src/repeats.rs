@@ -23,7 +23,7 @@ const LEAST_RESTARTS: u32 = 3;
 pub(crate) enum Failure {
     /// No connection came about.
     Unreachable,
-    /// The answer ended early.
+    /// The answer ended early. A store that meets rot after it has sent the head can only tell of it so.
     Broken,
     /// It asks for a slower pace, or is too slow itself.
     Busy,
@@ -62,7 +62,7 @@ impl Failure {
 
     /// Whether it says nothing of the object.
     pub fn is_passing(self) -> bool {
-        matches!(self, Self::Unreachable | Self::Broken | Self::Busy)
+        matches!(self, Self::Unreachable | Self::Busy)
     }
 }
 

@@ -11,6 +11,9 @@ use keyturn_archive::{Access, Archive, Bucket, Catalog, Kind, checked, is_cold, 
 
 use crate::support::{end_of, genesis};
 
+/// In place of a status: the request is granted, and its answer ends early.
+const BROKEN_OFF: u16 = 0;
+
 /// Answers each request by its head, which it gives in lower case. Returns its URL.
 fn serve<B: AsRef<[u8]>>(answer: impl Fn(&str) -> (u16, B) + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -21,7 +24,9 @@ fn serve<B: AsRef<[u8]>>(answer: impl Fn(&str) -> (u16, B) + Send + 'static) -> 
             let sent = header(&head, "content-length").map_or(0, |it| it.parse().unwrap());
             io::copy(&mut client.by_ref().take(sent), &mut io::sink()).unwrap();
             let (status, body) = answer(&head);
-            let fields = format!("connection: close\r\ncontent-length: {}", body.as_ref().len());
+            let (status, lacking) = if status == BROKEN_OFF { (200, 1) } else { (status, 0) };
+            let length = body.as_ref().len() + lacking;
+            let fields = format!("connection: close\r\ncontent-length: {length}");
             write!(client.get_mut(), "HTTP/1.1 {status} -\r\n{fields}\r\n\r\n").unwrap();
             // A client may hang up once it has the head.
             let _ = client.get_mut().write_all(body.as_ref());
@@ -413,6 +418,19 @@ fn an_object_that_a_store_throttles_is_not_written_over() {
     let error = write_a_part(&open("s3", &settings("s3", &url).concat()).unwrap()).unwrap_err();
     assert!(!is_loss(&error) && error.to_string().contains("SlowDown"), "{error}");
     assert_eq!(written.try_iter().count(), 0);
+}
+
+#[test]
+fn an_object_whose_every_download_breaks_off_counts_as_rotten() {
+    let (writes, written) = mpsc::channel();
+    let url = serve(move |head| match head {
+        _ if is_listing(head) => listing(&[]),
+        _ if head.starts_with("put") => (200, format!("{:?}", writes.send(()))),
+        _ if head.contains("parts") => (BROKEN_OFF, "its start".to_owned()),
+        _ => refusal(404, "NoSuchKey"),
+    });
+    write_a_part(&open("s3", &settings("s3", &url).concat()).unwrap()).unwrap_err();
+    assert_eq!(written.try_iter().count(), 1);
 }
 
 #[test]
