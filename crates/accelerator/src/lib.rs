@@ -1,18 +1,19 @@
-//! Commonware's batch verifier of Ed25519 and its SHA-256 of many messages. On processors with
-//! AVX-512 they are about three times and twice as fast as the stable libraries.
+//! Commonware's batch verifier of Ed25519, which with AVX-512 is about three times as fast as the
+//! stable library, and two libraries that hash many messages about twice as fast.
 //!
-//! Its makers call it alpha. So only a node links it, and verifies only transfers with it: no vote,
+//! The verifier's makers call it alpha. So only a node links it, and verifies only transfers with it: no vote,
 //! certificate, light client or audit rests on its verdict (journal/batch-verifier.md).
 //! The same holds for the quicker way to verify ML-DSA, which has the project's only unsafe code.
 
 mod ml_dsa;
+mod sha256;
 
 use commonware_codec::{Copying, DecodeExt};
-use commonware_cryptography::{BatchEntry, BatchVerifier, Hasher as _};
+use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing;
 use commonware_parallel::Sequential;
+use keyturn_crypto::Accelerator;
 use keyturn_crypto::registry::Claim;
-use keyturn_crypto::{Accelerator, Hash};
 pub use ml_dsa::verify as verify_ml_dsa;
 
 /// Below this many signatures, too many of the vectors' lanes would be idle.
@@ -22,24 +23,7 @@ const MIN_BATCH: usize = 8;
 pub fn install() {
     let all_valid =
         |claims: &[Claim<'_>]| (claims.len() >= MIN_BATCH && has_ifma()).then(|| all_valid(claims));
-    Accelerator { all_valid, verify_ml_dsa, hash_each }.install();
-}
-
-/// The library hashes side by side only neighbours of one length. Accounts with and without a sent
-/// record alternate in the state's tree, so mixed messages are first put in order of length.
-fn hash_each(messages: &[&[u8]], hashes: &mut Vec<Hash>) {
-    let hash_all = |messages: &[&[u8]]| {
-        let digests = commonware_cryptography::Sha256::hash_many(messages, &Sequential);
-        digests.into_iter().map(|digest| Hash(digest.0))
-    };
-    if messages.is_sorted_by_key(|message| message.len()) {
-        return hashes.extend(hash_all(messages));
-    }
-    let mut places = Vec::from_iter(0..messages.len());
-    places.sort_unstable_by_key(|&place| messages[place].len());
-    let (sorted, first) = (Vec::from_iter(places.iter().map(|&at| messages[at])), hashes.len());
-    hashes.resize(first + messages.len(), Hash::default());
-    places.iter().zip(hash_all(&sorted)).for_each(|(place, hash)| hashes[first + place] = hash);
+    Accelerator { all_valid, verify_ml_dsa, hash_each: sha256::hash_each }.install();
 }
 
 /// Without these instructions, its verifier is a third slower than the stable one.
@@ -75,10 +59,10 @@ impl<'a> Framed<'a> {
 }
 
 fn all_valid(claims: &[Claim<'_>]) -> bool {
-    let framed: Option<Vec<_>> = claims.iter().map(Framed::new).collect();
-    framed.is_some_and(|framed| {
-        BatchVerifier::verify_batch(&mut rand::rng(), &framed, |_, one| one.entry(), &Sequential)
-    })
+    let mut framed = Vec::with_capacity(claims.len());
+    framed.extend(claims.iter().map_while(Framed::new));
+    framed.len() == claims.len()
+        && BatchVerifier::verify_batch(&mut rand::rng(), &framed, |_, it| it.entry(), &Sequential)
 }
 
 #[cfg(test)]
@@ -117,17 +101,6 @@ mod tests {
             (*byte, carry) = (carry as u8, carry >> 8);
         }
         [right.to_bytes(), unreduced, (right + Scalar::ONE).to_bytes()]
-    }
-
-    #[test]
-    fn both_libraries_give_the_same_hashes_for_equal_and_mixed_lengths() {
-        let bytes: Vec<u8> = (0..400).map(|at| (at * 7) as u8).collect();
-        for (length, spread) in (0..200).flat_map(|length| [(length, 1), (length, 3)]) {
-            let messages: Vec<_> = (0..40).map(|at| &bytes[at..][..length + at % spread]).collect();
-            let mut hashes = Vec::new();
-            hash_each(&messages, &mut hashes);
-            assert_eq!(hashes, Vec::from_iter(messages.iter().map(|message| Hash::raw(message))));
-        }
     }
 
     /// The verifier splits a batch over vectors' lanes, and picks its method by the batch's size.
