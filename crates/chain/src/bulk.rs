@@ -61,6 +61,29 @@ impl Order {
         (0..self.member_count()).map(|index| self.member(index))
     }
 
+    /// Adds to `list` what `make` gives for each of its [members](Self::members), with its index. A
+    /// plain payment is made in its place there, which halves the time.
+    #[inline(always)]
+    pub fn list_members<T>(&self, list: &mut Vec<T>, make: impl Fn(usize, Self) -> T) {
+        let (receiver, amount, rest) = match &self.action {
+            Action::Pay { receiver, amount } => (receiver, amount, &[][..]),
+            Action::Bulk { receiver, amount, rest } => (receiver, amount, &rest[..]),
+            _ => return list.extend(self.members().enumerate().map(|(at, it)| make(at, it))),
+        };
+        list.extend((0..1 + rest.len()).map(|index| {
+            let (&reference, &receiver, &amount, details) = match index.checked_sub(1) {
+                None => (&self.reference, receiver, amount, &self.details),
+                Some(at) => {
+                    let Payment { reference, receiver, amount, details } = &rest[at];
+                    (reference, receiver, amount, details)
+                }
+            };
+            let (life, details) = (self.life.clone(), details.clone());
+            let action = Action::Pay { receiver, amount };
+            make(index, Self { reference, life, details, action, ..*self })
+        }));
+    }
+
     #[inline]
     pub fn member_count(&self) -> usize {
         match &self.action {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// They are signed and public, and show in receipts and statements.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Details {
     /// Milliseconds since 1970. With the sender and the reference, it names a dated account's
     /// payment, so every attempt at that payment must have the same.
@@ -27,8 +27,17 @@ impl Details {
 impl BorshSerialize for Details {
     #[inline(always)]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.created.serialize(writer)?;
+        writer.write_all(&[self.created.is_some().into()])?;
+        self.created.map_or(Ok(()), |created| created.serialize(writer))?;
         self.memo.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Details {
+    #[inline(always)]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let created = Option::deserialize_reader(reader)?;
+        Ok(Self { created, memo: Memo::deserialize_reader(reader)? })
     }
 }
 
@@ -61,11 +70,18 @@ impl Memo {
     pub fn is_empty(&self) -> bool {
         self.0.is_none()
     }
+
+    #[inline(never)]
+    fn read(len: u8, reader: &mut impl io::Read) -> io::Result<Self> {
+        let mut bytes = vec![0; len.into()];
+        reader.read_exact(&mut bytes)?;
+        Self::new(&bytes).map_err(io::Error::other)
+    }
 }
 
 /// Its length takes one byte, since every member of a bulk has one.
 impl BorshSerialize for Memo {
-    #[inline]
+    #[inline(always)]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         writer.write_all(&[self.as_bytes().len() as u8])?;
         self.0.as_ref().map_or(Ok(()), |bytes| writer.write_all(bytes))
@@ -73,11 +89,9 @@ impl BorshSerialize for Memo {
 }
 
 impl BorshDeserialize for Memo {
-    #[inline]
+    #[inline(always)]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let len @ 1.. = u8::deserialize_reader(reader)? else { return Ok(Self(None)) };
-        let mut bytes = vec![0; len.into()];
-        reader.read_exact(&mut bytes)?;
-        Self::new(&bytes).map_err(io::Error::other)
+        Self::read(len, reader)
     }
 }

@@ -47,12 +47,12 @@ impl Form {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn write_added(self, field: &impl BorshSerialize, writer: &mut impl Write) -> io::Result<()> {
         if self == Self::V5 { field.serialize(writer) } else { Ok(()) }
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_added<T: BorshDeserialize + Default>(self, reader: &mut impl Read) -> io::Result<T> {
         if self == Self::V5 { read(reader) } else { Ok(T::default()) }
     }
@@ -63,16 +63,20 @@ impl Form {
         self.write_added(&payment.details, writer)
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_payment(self, reader: &mut impl Read) -> io::Result<Payment> {
-        let (reference, receiver, amount) = read(reader)?;
+        let (reference, receiver, amount) = (read(reader)?, read(reader)?, read(reader)?);
         Ok(Payment { reference, receiver, amount, details: self.read_added(reader)? })
     }
 
-    #[inline]
+    #[inline(always)]
     fn write_action(self, action: &Action, writer: &mut impl Write) -> io::Result<()> {
         match action {
-            Action::Pay { receiver, amount } => (0_u8, receiver, amount).serialize(writer),
+            Action::Pay { receiver, amount } => {
+                0_u8.serialize(writer)?;
+                receiver.serialize(writer)?;
+                amount.serialize(writer)
+            }
             Action::Open { keys, amount, kind, asset: None } => {
                 (1_u8, keys, amount).serialize(writer)?;
                 self.write_added(kind, writer)
@@ -165,7 +169,7 @@ pub(crate) fn read_member_action(reader: &mut impl Read) -> io::Result<Action> {
 }
 
 impl Order {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn form(&self) -> Form {
         match &self.action {
             _ if self.life == Life::Long || !self.details.is_none() => Form::V5,
@@ -177,16 +181,35 @@ impl Order {
             _ => Form::V5,
         }
     }
+
+    #[inline(always)]
+    fn write(&self, writer: &mut impl Write) -> io::Result<()> {
+        let form = self.form();
+        self.sender.serialize(writer)?;
+        self.reference.serialize(writer)?;
+        self.last_valid.serialize(writer)?;
+        write_marked(writer, [AFTER_MARK], self.after())?;
+        form.write_added(&V5_MARK, writer)?;
+        form.write_added(&matches!(self.life, Life::Long), writer)?;
+        form.write_added(&self.details, writer)?;
+        form.write_action(&self.action, writer)
+    }
+
+    #[inline(never)]
+    fn write_any(&self, writer: &mut impl Write) -> io::Result<()> {
+        self.write(writer)
+    }
 }
 
+/// A node encodes each payment about six times. The first arm lets the compiler make a short copy of the
+/// code for those.
 impl BorshSerialize for Order {
     #[inline]
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let form = self.form();
-        (self.sender, self.reference, self.last_valid).serialize(writer)?;
-        write_marked(writer, [AFTER_MARK], self.after())?;
-        form.write_added(&(V5_MARK, self.life == Life::Long, &self.details), writer)?;
-        form.write_action(&self.action, writer)
+        match self.action {
+            Action::Pay { .. } => self.write(writer),
+            _ => self.write_any(writer),
+        }
     }
 }
 
@@ -290,7 +313,7 @@ impl BorshDeserialize for Entry {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn read<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
     T::deserialize_reader(reader)
 }

@@ -365,7 +365,7 @@ impl Transfer {
     }
 
     /// `order` with no signatures and no proof, as a block lists it from protocol version 3.
-    #[inline]
+    #[inline(always)]
     pub fn bare(mut order: Order) -> Self {
         if let Action::Rekey { proof, .. } = &mut order.action {
             *proof = Signatures::default();

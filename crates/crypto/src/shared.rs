@@ -145,7 +145,11 @@ impl hex::FromHex for SharedBytes {
 impl BorshSerialize for SharedBytes {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self[..].serialize(writer)
+        match self.0 {
+            // Each listed transfer has this, and to copy no bytes would take a call.
+            Memory::Part(None) => 0_u32.serialize(writer),
+            _ => self[..].serialize(writer),
+        }
     }
 }
 

@@ -100,7 +100,7 @@ impl Stretch {
         self.hashes.get_or_init(|| {
             let mut listed = Vec::with_capacity(self.members);
             for Transfer { order, .. } in &all[self.positions.clone()] {
-                listed.extend(order.members().map(Transfer::bare));
+                order.list_members(&mut listed, |_, member| Transfer::bare(member));
             }
             MemberHashes {
                 gists: Gist::of_each(listed.iter().map(|it| &it.order)),

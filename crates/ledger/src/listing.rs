@@ -61,7 +61,13 @@ pub(crate) fn list<'a>(
     let is_apart = version.has(Rule::WitnessesApart);
     for one in offered {
         let first = listed.len();
-        listed.extend(one.taken().map(|(index, outcome)| (one.listed(is_apart, index), outcome)));
+        if is_apart && one.outcomes.iter().all(Option::is_some) {
+            one.transfer.order.list_members(listed, |index, member| {
+                (Transfer::bare(member), one.outcomes[index].unwrap_or(Outcome::Settled))
+            });
+        } else {
+            listed.extend(one.taken().map(|(at, outcome)| (one.listed(is_apart, at), outcome)));
+        }
         see(&listed[first..]);
     }
 }
