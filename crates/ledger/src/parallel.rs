@@ -42,6 +42,20 @@ pub fn map_jobs<T: Send, U: Send>(
     }
 }
 
+/// As [`map_jobs`], for `jobs` of which the first take longest. Each core takes the next one, so that
+/// they end together. The results are in any order.
+pub fn map_longest_first<T: Send, U: Send>(
+    items: usize,
+    jobs: Vec<T>,
+    map: impl Fn(T) -> U + Sync + Send,
+) -> Vec<U> {
+    if cores_for(items) > 1 {
+        jobs.into_iter().par_bridge().map(map).collect()
+    } else {
+        jobs.into_iter().map(map).collect()
+    }
+}
+
 /// Does `work` on this many `items` on a thread of the pool, if it is large. From outside the pool, each
 /// of its steps would wake one thread at its start and another at its end.
 pub fn within<T: Send>(items: usize, work: impl FnOnce() -> T + Send) -> T {

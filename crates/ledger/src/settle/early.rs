@@ -22,9 +22,9 @@ pub struct LongOrder {
 }
 
 impl Settlement<'_> {
-    #[inline]
+    #[inline(always)]
     pub fn is_in_turn(&mut self, member: &Member<'_>) -> bool {
-        member.whole.after().is_none() || self.takes_long(member)
+        member.is_ordinary() || member.whole.after().is_none() || self.takes_long(member)
     }
 
     /// Whether the long order of `member` is taken. The gate saw that its sender had sent nothing
@@ -51,9 +51,9 @@ pub fn record_sent(touched: &mut Touched<'_>, rules: &Rules<'_>, decided: &[Deci
         records[member.sender as usize].1.start_sent().count(rules.height);
         counts[member.sender as usize] += 1;
     }
-    let links = decided.iter().map(|it| (it.member.sender, it));
+    let items = (counts.into_iter(), decided.iter().map(|it| it.member.sender));
     let before = |slot| records[slot as usize].1.sent().hash;
-    for (slot, hash) in running::extend((), counts.into_iter(), links, before) {
+    for (slot, hash) in running::extend((), items, |at| &decided[at], before).concat() {
         records[slot as usize].1.start_sent().hash = hash;
     }
 }

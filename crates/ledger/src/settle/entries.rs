@@ -32,26 +32,23 @@ pub fn post(
     let Touched { records, tallies, posted, lines, .. } = touched;
     let hash = || {
         if let Form::Listed(body, RunningHashes::Trusted) = form {
-            posted.iter().zip(&body.postings).map(|(slot, it)| (*slot, it.entries_hash)).collect()
+            let each = posted.iter().zip(&body.postings);
+            vec![each.map(|(slot, it)| (*slot, it.entries_hash)).collect()]
         } else {
-            let links = lines.iter().map(|&Line { slot, position, role, balance }| {
-                let (member, outcome) = match decided.get(position as usize) {
-                    Some(decided) => (decided.member, decided.outcome),
-                    None => (&expired[position as usize - decided.len()], Outcome::Expired),
+            let link = |number: usize| {
+                let Line { position, role, balance, paid, .. } = lines[number];
+                let source = match (paid, decided.get(position as usize)) {
+                    (Some((gist, counterparty)), _) => Source::Paid(gist, counterparty),
+                    (_, Some(decided)) => Source::Other(decided.member, decided.outcome),
+                    _ => {
+                        Source::Other(&expired[position as usize - decided.len()], Outcome::Expired)
+                    }
                 };
-                (
-                    slot,
-                    EntryLink {
-                        source: Source::of(member, role),
-                        balance,
-                        position,
-                        role,
-                        outcome,
-                    },
-                )
-            });
+                EntryLink { source, balance, position, role }
+            };
+            let items = (tallies.iter().map(|it| it.entries), lines.iter().map(|it| it.slot));
             let before = |slot| records[slot as usize].1.posting.entries_hash;
-            running::extend(rules.height, tallies.iter().map(|it| it.entries), links, before)
+            running::extend(rules.height, items, link, before)
         }
     };
     let note = || {
@@ -64,7 +61,7 @@ pub fn post(
         (news, used)
     };
     let (hashes, (mut news, used)): (Vec<_>, _) = parallel::join(decided.len(), hash, note);
-    hashes.iter().for_each(|(slot, hash)| news[*slot as usize].hash = Some(hash));
+    hashes.iter().flatten().for_each(|(slot, hash)| news[*slot as usize].hash = Some(hash));
     let jobs = records.chunks_mut(ITEMS_A_JOB).zip(tallies.chunks(ITEMS_A_JOB));
     let jobs = jobs.zip(news.chunks(ITEMS_A_JOB)).collect();
     parallel::for_each(news.len(), jobs, |((records, tallies), news): ((&mut [_], _), _)| {
@@ -105,25 +102,13 @@ struct EntryLink<'a> {
     balance: Amount,
     position: u32,
     role: Role,
-    outcome: Outcome,
 }
 
 #[derive(Clone, Copy)]
 enum Source<'a> {
-    /// A plain payment, and the entry's counterparty.
-    Plain(&'a Gist, &'a AccountId),
-    Other(&'a Member<'a>),
-}
-
-impl<'a> Source<'a> {
-    #[inline]
-    fn of(member: &'a Member<'a>, role: Role) -> Self {
-        match member.pays().filter(|_| member.is_plain) {
-            Some((receiver, _)) if role == Role::Payer => Self::Plain(member.gist, receiver),
-            Some(_) => Self::Plain(member.gist, &member.whole.sender),
-            None => Self::Other(member),
-        }
-    }
+    /// As [`Line::paid`].
+    Paid(&'a Gist, &'a AccountId),
+    Other(&'a Member<'a>, Outcome),
 }
 
 impl Link for EntryLink<'_> {
@@ -133,18 +118,18 @@ impl Link for EntryLink<'_> {
     #[inline]
     fn warm(&self) {
         match self.source {
-            Source::Plain(gist, AccountId(other)) => {
+            Source::Paid(gist, AccountId(other)) => {
                 std::hint::black_box(gist.id.0[0] ^ other[0] ^ other[31]);
             }
-            Source::Other(member) => member.warm(),
+            Source::Other(member, _) => member.warm(),
         }
     }
 
     #[inline(always)]
     fn write(&self, height: Height, to: &mut impl io::Write) -> io::Result<()> {
-        let &Self { source, balance, position, role, outcome } = self;
+        let &Self { source, balance, position, role } = self;
         match source {
-            Source::Plain(&Gist { id, reference, amount, created }, &counterparty) => Entry {
+            Source::Paid(&Gist { id, reference, amount, created }, &counterparty) => Entry {
                 height,
                 position,
                 transfer: id,
@@ -154,11 +139,11 @@ impl Link for EntryLink<'_> {
                 role,
                 counterparty,
                 amount,
-                outcome,
+                outcome: Outcome::Settled,
                 balance,
             }
             .serialize(to),
-            Source::Other(member) => {
+            Source::Other(member, outcome) => {
                 let listed = (member.gist.id, member.whole, member.index.into());
                 Entry::of_member(Place { height, position }, listed, outcome, role, balance)
                     .serialize(to)

@@ -33,10 +33,18 @@ pub struct Member<'a> {
     pub first_claimant: u32,
     /// Whether the new keys' proof is valid, if the order has one.
     pub proved: bool,
-    /// Whether it is a payment with no memo and no message.
-    pub is_plain: bool,
+    pub shape: Shape,
     is_lasting: bool,
     log_room: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Shape {
+    /// A plain payment, alone or in a simple bulk, with no `after`. Its outcome needs nothing of its order.
+    Ordinary,
+    /// A payment with no memo and no message.
+    Plain,
+    Other,
 }
 
 const _: () = assert!(Order::MAX_MEMBERS - 1 <= u8::MAX as usize);
@@ -59,10 +67,15 @@ impl<'a> Member<'a> {
             receiver: None,
             first_claimant: 0,
             proved: false,
-            is_plain: false,
+            shape: Shape::Other,
             is_lasting: false,
             log_room: 0,
         }
+    }
+
+    #[inline]
+    pub fn is_ordinary(&self) -> bool {
+        self.shape == Shape::Ordinary
     }
 
     #[inline]
@@ -112,12 +125,21 @@ impl State {
             next += whole.member_count();
             let Some(cleared) = cleared else { continue };
             let &Cleared { sender, log_room, proved, ref dropped, .. } = cleared.borrow();
+            let is_simple = matches!(whole.action, Action::Pay { .. } | Action::Bulk { .. })
+                && whole.after().is_none();
             for (index, gist) in gists[start..next].iter().enumerate() {
                 if dropped.binary_search(&(index as u32)).is_ok() {
                     continue;
                 }
                 let ((reference, details), paid) = (whole.label(index), whole.pays(index));
                 receivers.extend(paid.map(|(receiver, _)| (members.len(), receiver)));
+                let shape = match paid.filter(|_| details.memo.is_empty()) {
+                    Some(_) if is_simple => Shape::Ordinary,
+                    Some(_) if !matches!(whole.action_at(index), Action::Message(_)) => {
+                        Shape::Plain
+                    }
+                    _ => Shape::Other,
+                };
                 members.push(Member {
                     whole,
                     gist,
@@ -129,9 +151,7 @@ impl State {
                     receiver: None,
                     first_claimant: sieve::mark(&LogKey { sender, reference }),
                     proved,
-                    is_plain: paid.is_some()
-                        && details.memo.is_empty()
-                        && !matches!(whole.action_at(index), Action::Message(_)),
+                    shape,
                     is_lasting: whole.is_lasting(index),
                     log_room,
                 });

@@ -47,16 +47,17 @@ impl Form<'_> {
         matches!(self, Self::Listed(..))
     }
 
-    #[inline]
+    #[inline(always)]
     fn deadline(self, member: &Member<'_>) -> Option<u64> {
         match self {
+            Self::Signed if member.is_ordinary() => None,
             Self::Signed => member.whole.as_dispatch()?.part(member.index as usize).deadline,
             Self::Listed(body, _) => body.enclosures.deadline(member.place),
         }
     }
 
     /// Fails if the body lists, for the member at `place`, a rejection that only its witness can explain.
-    #[inline]
+    #[inline(always)]
     fn witnessed(self, place: u32) -> Result<(), Reason> {
         let Self::Listed(body, _) = self else { return Ok(()) };
         match body.transfers.get(place as usize).map(|(_, outcome)| *outcome) {

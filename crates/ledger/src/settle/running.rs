@@ -11,15 +11,16 @@ use keyturn_crypto::{Domain, Hash};
 
 use crate::parallel;
 
-/// As many messages as the accelerator hashes at once. Under half as many are quicker one by one.
+/// The most and the fewest messages that the accelerator hashes at once.
 const LANES: usize = 16;
+const FEWEST_LANES: usize = 4;
 /// So few that what they are made of stays in the cache between being fetched and being hashed.
 const ITEMS_AT_A_TIME: usize = 512;
 /// An account with this part of all items is a job of its own, or its company would be the longest job.
 const BUSY_PART: usize = 64;
 
 /// Stands for an item of one kind of running hash.
-pub trait Link: Copy + Sync {
+pub trait Link {
     /// The next hash is that of the last one and the item, in this domain.
     const DOMAIN: Domain;
     /// What all items of a block share.
@@ -38,15 +39,15 @@ struct Chain<'a, L> {
     links: &'a [L],
 }
 
-/// The slot and the new hash of each account that has any of `links`. `counts` says how many of those
-/// each slot has, and `before` gives its hash.
+/// The slot and the new hash of each account that has any items, in any order. `owners` has the slot of each item, in
+/// order, and `counts` says how many each slot has. `link` gives an item by its number, and `before` the
+/// hash of a slot.
 pub fn extend<L: Link>(
     common: L::Common,
-    counts: impl Iterator<Item = u32>,
-    links: impl Iterator<Item = (u32, L)> + Clone,
+    (counts, owners): (impl Iterator<Item = u32>, impl Iterator<Item = u32>),
+    link: impl Fn(usize) -> L + Sync + Send,
     before: impl Fn(u32) -> Hash + Sync + Send,
-) -> Vec<(u32, Hash)> {
-    let Some((_, filler)) = links.clone().next() else { return Vec::new() };
+) -> Vec<Vec<(u32, Hash)>> {
     let mut next = Vec::from_iter(counts);
     let slots = (0..).zip(&next).filter(|(_, count)| **count > 0);
     let mut slots = Vec::from_iter(slots.map(|(slot, count)| (slot, *count)));
@@ -56,13 +57,15 @@ pub fn extend<L: Link>(
         next[slot as usize] = total;
         total += count;
     }
-    let mut sorted = vec![filler; total as usize];
-    links.for_each(|(slot, link)| {
-        sorted[next[slot as usize] as usize] = link;
+    // This is on one thread, so it moves only numbers, which stay in the cache.
+    let mut sorted = vec![0; total as usize];
+    (0..).zip(owners).for_each(|(number, slot)| {
+        sorted[next[slot as usize] as usize] = number;
         next[slot as usize] += 1;
     });
-    let jobs = jobs(&slots, &sorted);
-    let done = parallel::map_jobs(sorted.len(), jobs, |(slots, mut links): (&[_], &[L])| {
+    parallel::map_longest_first(sorted.len(), jobs(&slots, &sorted), |(slots, numbers): Job<'_>| {
+        let links = Vec::from_iter(numbers.iter().map(|number| link(*number as usize)));
+        let mut links = &links[..];
         let chain = |&(slot, count): &(u32, u32)| {
             let links = links.split_off(..count as usize).expect("they were counted");
             Chain { slot, hash: before(slot), links }
@@ -70,21 +73,21 @@ pub fn extend<L: Link>(
         let mut chains = Vec::from_iter(slots.iter().map(chain));
         run(common, &mut chains);
         Vec::from_iter(chains.iter().map(|chain| (chain.slot, chain.hash)))
-    });
-    done.concat()
+    })
 }
 
-type Job<'a, L> = (&'a [(u32, u32)], &'a [L]);
+/// Some slots with their counts, and the numbers of their items.
+type Job<'a> = (&'a [(u32, u32)], &'a [u32]);
 
-/// Cuts `slots`, which have their counts and the busiest first, and their `links` into jobs.
-fn jobs<'a, L>(mut slots: &'a [(u32, u32)], mut links: &'a [L]) -> Vec<Job<'a, L>> {
-    let (busy, mut jobs) = (ITEMS_AT_A_TIME.max(links.len() / BUSY_PART), Vec::new());
+/// Cuts `slots`, which have the busiest first, and their `items` into jobs.
+fn jobs<'a>(mut slots: &'a [(u32, u32)], mut items: &'a [u32]) -> Vec<Job<'a>> {
+    let (busy, mut jobs) = (ITEMS_AT_A_TIME.max(items.len() / BUSY_PART), Vec::new());
     while let Some(&(_, most)) = slots.first() {
         let together = ITEMS_AT_A_TIME.div_ceil(most as usize).next_multiple_of(LANES);
         let len = if most as usize > busy { 1 } else { together.min(slots.len()) };
         let own = slots.split_off(..len).expect("so many are left");
         let count = own.iter().map(|(_, count)| *count as usize).sum();
-        jobs.push((own, links.split_off(..count).expect("they were counted")));
+        jobs.push((own, items.split_off(..count).expect("they were counted")));
     }
     jobs
 }
@@ -95,7 +98,7 @@ fn run<L: Link>(common: L::Common, mut chains: &mut [Chain<'_, L>]) {
         let steps = shortest.min(ITEMS_AT_A_TIME.div_ceil(chains.len()));
         chains.iter().for_each(|chain| chain.links[..steps].iter().for_each(L::warm));
         for _ in 0..steps {
-            if chains.len() < LANES / 2 {
+            if chains.len() < FEWEST_LANES {
                 for chain in &mut *chains {
                     chain.advance(Hash::of_short(L::DOMAIN, &Step(chain, common)));
                 }

@@ -11,7 +11,7 @@ use keyturn_governance::{Governance, Quotas};
 
 use super::Form;
 use super::early::LongOrder;
-use super::members::Member;
+use super::members::{Member, Shape};
 use super::timing::Timing;
 use super::touched::Touched;
 use crate::State;
@@ -107,9 +107,10 @@ impl<'a> Settlement<'a> {
         let receivers = members.iter().filter_map(|member| member.receiver);
         receivers.for_each(|slot| _ = std::hint::black_box(self.touched.tally(slot).entries));
         while let Some(first) = members.first() {
-            let count = if first.whole.is_atomic() { first.whole.member_count() } else { 1 };
+            let is_atomic = !first.is_ordinary() && first.whole.is_atomic();
+            let count = if is_atomic { first.whole.member_count() } else { 1 };
             let taken = members.split_off(..count).expect("an atomic bulk is cleared whole");
-            if first.whole.is_atomic() {
+            if is_atomic {
                 self.take_atomic(taken);
             } else if self.is_in_turn(first) && self.has_room_for(taken) && self.is_new(first) {
                 let decision = self.decide(first);
@@ -124,10 +125,10 @@ impl<'a> Settlement<'a> {
     }
 
     /// Whether the block can take all of `members`, which are of one order.
-    #[inline]
+    #[inline(always)]
     pub fn has_room_for(&self, members: &[Member<'_>]) -> bool {
         let Member { whole, sender, .. } = members[0];
-        let is_within_its_kind = match whole.action {
+        let is_within_its_kind = || match whole.action {
             Action::Open { .. } => self.opened.len() < self.rules.max_openings,
             Action::Claim { .. } => !self.claimed.contains(&sender),
             Action::Hold { .. } | Action::Message(_) | Action::Dispatch(_) => {
@@ -141,10 +142,11 @@ impl<'a> Settlement<'a> {
         let log_room = log_room.filter(|_| !self.form.is_listed());
         let log_room = log_room.map(|room| room.saturating_sub(self.touched.tally(sender).undated));
         let filled = Filled { outcomes: self.decided.len(), logged: self.undated };
-        is_within_its_kind && self.rules.has_room(filled, members.len(), log_room)
+        (members[0].is_ordinary() || is_within_its_kind())
+            && self.rules.has_room(filled, members.len(), log_room)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn record(&mut self, member: &'a Member<'a>, decision: Decision) {
         self.is_used[member.first_claimant as usize] = true;
         if member.log_room().is_some() {
@@ -173,11 +175,16 @@ impl<'a> Settlement<'a> {
         bytes.map_or(1, |bytes| bytes.div_ceil(WEIGHT_BYTES) as u32)
     }
 
-    #[inline]
-    fn decide(&mut self, member: &Member<'_>) -> Decision {
+    #[inline(always)]
+    fn decide(&mut self, member: &Member<'a>) -> Decision {
         self.form.witnessed(member.place)?;
         let deadline = self.form.deadline(member);
         self.timing.meet(deadline)?;
+        if member.is_ordinary() { self.pay(member) } else { self.act(member, deadline) }
+    }
+
+    #[inline(never)]
+    fn act(&mut self, member: &Member<'a>, deadline: Option<u64>) -> Decision {
         match member.whole.action_at(member.index as usize) {
             Action::Pay { .. } | Action::Bulk { .. } => self.pay(member),
             Action::Open { keys, amount, kind, asset } => {
@@ -215,17 +222,23 @@ impl<'a> Settlement<'a> {
         Ok(Outcome::Delivered)
     }
 
-    #[inline]
-    pub fn pay(&mut self, member: &Member<'_>) -> Decision {
+    #[inline(always)]
+    pub fn pay(&mut self, member: &Member<'a>) -> Decision {
         let (receiver, amount) = member.pays().expect("it is a payment");
-        let receiver = self.payee(member, receiver, amount)?;
+        let slot = self.payee(member, receiver, amount)?;
         self.debit(member.sender, Role::Payer, amount)?;
-        self.credit(receiver, Role::Receiver, amount);
+        self.credit(slot, Role::Receiver, amount);
+        if let ([.., debit, credit], Shape::Ordinary | Shape::Plain) =
+            (&mut self.touched.lines[..], member.shape)
+        {
+            debit.paid = Some((member.gist, receiver));
+            credit.paid = Some((member.gist, &member.whole.sender));
+        }
         Ok(Outcome::Settled)
     }
 
     /// The slot of `receiver`, if nothing but the sender's funds can keep `amount` from going there.
-    #[inline]
+    #[inline(always)]
     pub fn payee(
         &mut self,
         member: &Member<'_>,
@@ -248,7 +261,7 @@ impl<'a> Settlement<'a> {
     }
 
     /// Takes `amount` from a balance, with an entry, or changes nothing.
-    #[inline]
+    #[inline(always)]
     pub fn debit(&mut self, slot: u32, role: Role, amount: Amount) -> Result<(), Reason> {
         let left = self.touched.tally(slot).balance.0.checked_sub(amount.0);
         self.touched.enter(slot, role, Amount(left.ok_or(Reason::InsufficientFunds)?));
@@ -256,7 +269,7 @@ impl<'a> Settlement<'a> {
     }
 
     /// A supply fits an amount, so no balance overflows.
-    #[inline]
+    #[inline(always)]
     pub fn credit(&mut self, slot: u32, role: Role, amount: Amount) {
         self.touched.enter(slot, role, Amount(self.touched.tally(slot).balance.0 + amount.0));
     }

@@ -4,6 +4,7 @@ use hashbrown::HashMap;
 use keyturn_chain::{AccountId, Amount, AssetId, Posting, Role, Suspension};
 
 use crate::accounts::{Accounts, Record};
+use crate::clear::Gist;
 use crate::parallel;
 
 /// Copies of accounts, each in a *slot*. The expected ones come first, in order of number.
@@ -16,7 +17,7 @@ pub struct Touched<'a> {
     /// The slots of those that have got entries, in order of first entry.
     pub posted: Vec<u32>,
     /// The block's entries, in order.
-    pub lines: Vec<Line>,
+    pub lines: Vec<Line<'a>>,
     /// That of the transfer whose entries come next.
     pub position: u32,
     /// How many accounts there are by now.
@@ -42,11 +43,13 @@ pub struct Tally {
 
 /// What an entry has beyond its transfer and outcome.
 #[derive(Clone, Copy)]
-pub struct Line {
+pub struct Line<'a> {
     pub slot: u32,
     pub position: u32,
     pub role: Role,
     pub balance: Amount,
+    /// If it is of a plain payment that has settled, all the rest: the gist and the counterparty.
+    pub paid: Option<(&'a Gist, &'a AccountId)>,
 }
 
 impl Tally {
@@ -128,14 +131,14 @@ impl<'a> Touched<'a> {
     }
 
     /// Gives the account at `slot` an entry, which leaves it with `balance`.
-    #[inline]
+    #[inline(always)]
     pub fn enter(&mut self, slot: u32, role: Role, balance: Amount) {
         let tally = &mut self.tallies[slot as usize];
         if tally.entries == 0 {
             self.posted.push(slot);
         }
         (tally.entries, tally.balance) = (tally.entries + 1, balance);
-        self.lines.push(Line { slot, position: self.position, role, balance });
+        self.lines.push(Line { slot, position: self.position, role, balance, paid: None });
     }
 
     pub fn postings(&self) -> Vec<Posting> {
