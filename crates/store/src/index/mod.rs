@@ -8,6 +8,7 @@
 mod lookups;
 mod merge;
 mod run;
+mod sort;
 #[cfg(test)]
 mod tests;
 
@@ -86,8 +87,7 @@ enum Source {
 }
 
 fn sorted_keys(body: &Body, ids: &[TransferId]) -> Arc<[u64]> {
-    let mut keys = lookups::keys(body, ids);
-    keys.sort_unstable();
+    let mut keys = sort::sorted(&lookups::keys(body, ids), |key| *key);
     keys.dedup();
     keys.into()
 }

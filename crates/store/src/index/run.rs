@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use borsh::{BorshDeserialize, BorshSerialize};
 use fs_err::File;
 
+use super::sort;
 use crate::durable::{self, MAX_UNSYNCED_BYTES};
 use crate::frame::{Head, Preamble, ReadStored, damaged};
 use crate::layout::Folder;
@@ -47,17 +48,24 @@ fn listed_at(page: u64) -> u64 {
     Preamble::BYTES as u64 + LEAD_BYTES + page * size_of::<u64>() as u64
 }
 
-/// Writes the run of the blocks from `first` on, given the keys of each.
+/// Writes the run of the blocks from `first` on, given the sorted keys of each.
 pub(super) fn write(folder: &Folder, first: u64, blocks: &[&[u64]]) -> io::Result<()> {
-    let mut entries = Vec::with_capacity(blocks.iter().map(|keys| keys.len()).sum());
-    for (offset, keys) in (0..).zip(blocks) {
-        entries.extend(keys.iter().map(|&key| Entry { key, offset: 0 }.moved(offset)));
+    /// The keys that share so many leading bits are sorted together, within the cache.
+    const SHARED_BITS: u32 = 6;
+    assert!(blocks.iter().all(|keys| keys.is_sorted()), "each block's keys are in order");
+    let count: usize = blocks.iter().map(|keys| keys.len()).sum();
+    let mut draft = RunWriter::new(folder, first..first + blocks.len() as u64, count as u64)?;
+    let (mut blocks, mut entries) = (blocks.to_vec(), Vec::new());
+    for leading in 0..1 << SHARED_BITS {
+        entries.clear();
+        for (offset, keys) in (0..).zip(&mut blocks) {
+            let count = keys.partition_point(|key| key >> (u64::BITS - SHARED_BITS) == leading);
+            let some = keys.split_off(..count).expect("they were counted");
+            entries.extend(some.iter().map(|&key| Entry { key, offset: 0 }.moved(offset)));
+        }
+        let sorted = sort::sorted(&entries, |it| it.key << SHARED_BITS);
+        sorted.into_iter().try_for_each(|entry| draft.push(entry))?;
     }
-    // This sort merges the blocks, each of which is in order.
-    entries.sort();
-    let mut draft =
-        RunWriter::new(folder, first..first + blocks.len() as u64, entries.len() as u64)?;
-    entries.into_iter().try_for_each(|entry| draft.push(entry))?;
     draft.finish()
 }
 
@@ -83,6 +91,7 @@ impl RunWriter {
         Ok(Self { folder, heights, path, file, pages, first_keys, page, unwritten: Vec::new() })
     }
 
+    #[inline]
     pub fn push(&mut self, entry: Entry) -> io::Result<()> {
         self.page.push(entry);
         if self.page.len() == PAGE_ENTRIES { self.end_page() } else { Ok(()) }

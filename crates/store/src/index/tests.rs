@@ -30,7 +30,8 @@ fn written(runs: u64, keys: u64) -> (TempDir, Index) {
     for first in (0..runs).map(|run| 1 + run * BLOCKS) {
         let block =
             |height| (0..keys).map(|number| key(height, number)).chain([BUSY_KEY]).collect();
-        let blocks: Vec<Vec<_>> = (first..first + BLOCKS).map(block).collect();
+        let mut blocks: Vec<Vec<_>> = (first..first + BLOCKS).map(block).collect();
+        blocks.iter_mut().for_each(|keys| keys.sort_unstable());
         run::write(&folder, first, &Vec::from_iter(blocks.iter().map(Vec::as_slice))).unwrap();
     }
     let index = open(&data);
