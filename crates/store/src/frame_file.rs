@@ -20,7 +20,7 @@ use fs_err::os::unix::fs::FileExt;
 use fs_err::{File, OpenOptions};
 
 use crate::durable::{self, MAX_UNSYNCED_BYTES};
-use crate::frame::{Head, Preamble, ReadStored, damaged, is_damage};
+use crate::frame::{Head, Payload, Preamble, ReadStored, damaged, is_damage};
 use crate::staging::Stage;
 use crate::{cache, uncached};
 
@@ -44,6 +44,14 @@ impl Place {
             return Ok(payload);
         }
         Err(damaged(self.file.path(), format!("the frame at byte {} is damaged", self.start)))
+    }
+
+    /// Whether the disk itself gives an intact payload, which this does not keep. If it cannot say so,
+    /// [`Self::bytes`] tells why.
+    pub fn is_intact_on_disk(&self) -> bool {
+        let (mut payload, start) = (Payload::default(), self.start + Head::BYTES as u64);
+        uncached::read(&self.file, start..self.end(), |some| payload.add(some)).is_some()
+            && payload.head(self.head.key).is_ok_and(|head| head.stamp() == self.head.stamp())
     }
 
     pub fn value<T: BorshDeserialize>(&self) -> io::Result<T> {

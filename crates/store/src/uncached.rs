@@ -1,9 +1,10 @@
-//! Durable writes that bypass the system's [page cache](crate::cache).
+//! Durable writes, and reads, that bypass the system's [page cache](crate::cache).
 
 use std::io::{self, Write};
+use std::ops::Range;
 
-use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
+use fs_err::{File, OpenOptions};
 
 use crate::durable::MAX_UNSYNCED_BYTES;
 use crate::frame::Head;
@@ -16,6 +17,26 @@ const STEP_BYTES: usize = MAX_UNSYNCED_BYTES as usize;
 pub(crate) fn write(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
     let mut writer = Writer { steps_to_sync: usize::MAX, ..Writer::new(file, offset, |_| {}) };
     writer.write_all(bytes).and_then(|()| writer.finish())
+}
+
+/// Shows `see` these `bytes` of the file as the disk has them, a step at a time. It is `None` if any
+/// could not be read in this way.
+pub(crate) fn read(file: &File, bytes: Range<u64>, mut see: impl FnMut(&[u8])) -> Option<()> {
+    /// So few that they are still in the processor's cache when they are seen.
+    const READ_BYTES: usize = 1 << 20;
+    let direct = open_direct(file, OpenOptions::new().read(true))?;
+    let mut buffer = vec![0; READ_BYTES + PAGE_BYTES];
+    let start = buffer.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+    let mut next = bytes.start;
+    while next < bytes.end {
+        let lead = next as usize % PAGE_BYTES;
+        let wanted = READ_BYTES.min(lead + (bytes.end - next) as usize);
+        let pages = &mut buffer[start..][..wanted.next_multiple_of(PAGE_BYTES)];
+        direct.read_at(pages, next - lead as u64).ok().filter(|read| *read >= wanted)?;
+        see(&pages[lead..wanted]);
+        next += (wanted - lead) as u64;
+    }
+    Some(())
 }
 
 /// Writes in rising order, and syncs after the first step and the last. Whole pages go straight to the disk where the
@@ -43,7 +64,8 @@ impl<'a, F: FnMut(&[u8])> Writer<'a, F> {
         let mut buffer: Vec<u8> = Vec::with_capacity(STEP_BYTES + 3 * PAGE_BYTES);
         let start = (buffer.as_ptr().addr() + lead as usize).wrapping_neg() % PAGE_BYTES;
         buffer.resize(start, 0);
-        let (direct, pages_start) = (open_direct(file), start + lead as usize);
+        let direct = open_direct(file, OpenOptions::new().write(true));
+        let pages_start = start + lead as usize;
         let steps_to_sync = if direct.is_some() { 1 } else { usize::MAX };
         Self { file, direct, inspect, buffer, start, offset, pages_start, steps_to_sync }
     }
@@ -114,23 +136,22 @@ impl<F: FnMut(&[u8])> Write for Writer<'_, F> {
     }
 }
 
-/// A second handle on `file`, for direct writes. `None` if the file system has none, or if the
+/// A second handle on `file`, for direct reads or writes. `None` if the file system has none, or if the
 /// file's name has passed to another file, which must not get a part of this one's bytes.
 #[cfg(target_os = "linux")]
-fn open_direct(file: &File) -> Option<File> {
+fn open_direct(file: &File, options: &mut OpenOptions) -> Option<File> {
     use std::os::unix::fs::MetadataExt;
 
     use fs_err::os::unix::fs::OpenOptionsExt;
 
     let flag = rustix::fs::OFlags::DIRECT.bits().cast_signed();
-    let direct =
-        fs_err::OpenOptions::new().write(true).custom_flags(flag).open(file.path()).ok()?;
+    let direct = options.custom_flags(flag).open(file.path()).ok()?;
     let inode = |file: &File| file.metadata().ok().map(|it| (it.dev(), it.ino()));
     (inode(&direct)? == inode(file)?).then_some(direct)
 }
 
 #[cfg(not(target_os = "linux"))]
-fn open_direct(_: &File) -> Option<File> {
+fn open_direct(_: &File, _: &mut OpenOptions) -> Option<File> {
     None
 }
 
@@ -153,6 +174,23 @@ mod tests {
                 writer.finish().unwrap();
                 let stored = fs_err::read(file.path()).unwrap();
                 assert!(seen == all[..len] && stored[offset.min(stored.len())..] == seen);
+            }
+        }
+    }
+
+    #[test]
+    fn a_read_shows_just_the_bytes_that_were_asked_for_or_fails() {
+        let dir =
+            tempfile::tempdir_in(std::env::current_exe().unwrap().with_file_name("")).unwrap();
+        let all = Vec::from_iter((0..2_200_000).map(|at| (at % 251) as u8));
+        fs_err::write(dir.path().join("file"), &all).unwrap();
+        let file = File::open(dir.path().join("file")).unwrap();
+        let can_read = open_direct(&file, OpenOptions::new().read(true)).is_some();
+        for start in [0, 50, 4096, 8191] {
+            for end in [start + 1, 8192, 1 << 20, start + (1 << 20), all.len(), all.len() + 1] {
+                let mut seen = Vec::new();
+                let done = read(&file, start as u64..end as u64, |it| seen.extend_from_slice(it));
+                assert!(done.map(|()| &seen[..]) == all.get(start..end).filter(|_| can_read));
             }
         }
     }

@@ -245,13 +245,25 @@ impl Bodies {
         read.or_else(|error| self.bytes(height)?.map_or(Ok(None), |_| Err(error)))
     }
 
-    /// As [`Self::bytes`], but an epoch's first body is not read from a file that is only still open.
-    pub fn read_back(&self, height: Height) -> io::Result<Option<Vec<u8>>> {
+    /// Finds damage as [`Self::bytes`] does, and gives the body's length, or 0. An epoch's first body is
+    /// not read from a file that is only still open.
+    pub fn read_back(&self, height: Height) -> io::Result<usize> {
         let epoch = self.epochs.of(height);
         if height == self.epochs.first_header(epoch) {
             self.files.reopen(epoch)?;
         }
-        self.bytes(height)
+        // A large body would take fresh pages of the system's cache, and be copied out of those.
+        let place = self.place(height).ok().flatten();
+        if let Some(place) = place.filter(|it| it.payload_bytes() >= MIN_STAGED_BYTES as u64) {
+            let mut start = [0; TELLING_BYTES];
+            let is_as_noted = place.read_at(&mut start, 0).is_ok()
+                && Body::is_pruned_encoding(&start) == self.unsigned.contains(height.0);
+            if is_as_noted && place.is_intact_on_disk() {
+                return Ok(place.payload_bytes() as usize);
+            }
+            place.evict_up_to_here();
+        }
+        Ok(self.bytes(height)?.map_or(0, |bytes| bytes.len()))
     }
 
     /// Stops holding a damaged body, and any others that its file has lost, so that sync fetches

@@ -130,7 +130,7 @@ impl ChainStore {
             left.start += 1;
             let epoch = self.0.epochs.of(height);
             match self.0.bodies.read_back(height) {
-                Ok(body) => bytes += body.map_or(0, |it| it.len()),
+                Ok(read) => bytes += read,
                 // The store has forgotten a damaged body. After any error, a peer has to ask anew.
                 Err(error) => {
                     tracing::warn!(%error, epoch, "cannot read back what a peer would prune");

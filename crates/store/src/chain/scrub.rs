@@ -200,7 +200,7 @@ impl Parts {
         if self.epochs.is_last(height) || height >= self.headers.certificates_from() {
             bytes += length(self.headers.certificate(height).ok());
         }
-        bytes + self.bodies.read_back(height).ok().flatten().map_or(0, |it| it.len() as u64)
+        bytes + self.bodies.read_back(height).unwrap_or(0) as u64
     }
 }
 

@@ -2,12 +2,13 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use keyturn_chain::{Body, Height};
 use keyturn_storage::{ChainReader, ChainWriter, Proofs};
 use keyturn_store::ChainStore;
 
-use crate::support::{Chain, body, files};
+use crate::support::{Chain, body, files, flip};
 
 /// Longer than any tail that a crash can tear, and of another length for each `kind`.
 fn large(height: u64, kind: u8) -> Arc<Body> {
@@ -121,4 +122,16 @@ fn a_power_cut_at_any_step_of_staging_keeps_the_earlier_bodies_and_not_that_one(
         assert!((1..=5).all(|height| store.body(Height(height)).unwrap() == Some(body(height))));
         assert_eq!(stored(data.path()).len(), 1, "no copy of a damaged file is kept");
     }
+}
+
+#[test]
+fn the_background_reading_finds_rot_in_a_large_body_and_keeps_its_neighbour() {
+    let (chain, data) = (Chain::new(55), on_disk());
+    let mut store = chain.open(data.path());
+    chain.commit(&mut store, 9);
+    (10..12).for_each(|height| commit(&chain, &mut store, height, &large(height, 1)));
+    chain.commit(&mut store, 55);
+    flip(&data.path().join("bodies/000000000001.bodies"), 9_000_000);
+    (1..20).for_each(|minutes| store.scrub(Instant::now() + Duration::from_secs(60 * minutes)));
+    assert_eq!([10, 11].map(|height| store.stock().bodies.contains(&height)), [true, false]);
 }
