@@ -15,7 +15,6 @@ from typing import Any
 from .plan import CERTIFICATE, HALT, KINDS, PASS, Plan, RunError, Wave
 
 EPOCH_MS = 20_000
-REGISTER_VERSION = 7
 PRUNED_WINDOW_MS = 60_000
 # The audit reads the whole chain through the witness's API.
 WITNESS_API_MBIT_S = 100_000
@@ -69,7 +68,6 @@ def write(args: argparse.Namespace, script: Path) -> None:
     validators, clients = args.validators.read_text().split(), args.clients.read_text().split()
     if args.credit_transfers:
         args.gateways = args.gateways or max(2, len(clients))
-        args.protocol_version = args.protocol_version or REGISTER_VERSION
     check(args, validators, clients)
     seed = random.getrandbits(32) if args.seed is None else args.seed
     run.mkdir(parents=True)

@@ -150,7 +150,7 @@ impl ProtocolVersion {
 
     /// The version that a new network gets.
     pub fn usual() -> Self {
-        Self::V6
+        Self::V7
     }
 
     pub fn is_live(self) -> bool {

@@ -2,13 +2,12 @@
 
 use std::path::PathBuf;
 
-use keyturn_crypto::{ProtocolVersion, Rule, Suite};
+use keyturn_crypto::{Rule, Suite};
 use serde_json::json;
 
 use super::block_on;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::localnet::{Bank, Banks, Init, Localnet};
-use crate::network::NETWORK_FILE;
 use crate::operator::Terms;
 use crate::output::Report;
 use crate::timeout::Timeout;
@@ -109,13 +108,10 @@ impl Command {
 
 impl New {
     fn up(self, count: Option<u16>, gateway_port: Option<u16>) -> Result<Report> {
-        let Self { place, mut init } = self;
+        let Self { place, init } = self;
         let needed = Rule::Registers.since();
-        if count.is_some() && !place.dir.join(NETWORK_FILE).exists() {
-            let version = init.protocol_version.get_or_insert(needed.max(ProtocolVersion::usual()));
-            if *version < needed {
-                return Err(failure(BAD_INPUT, format!("--banks needs protocol version {needed}")));
-            }
+        if count.is_some() && init.protocol_version.is_some_and(|version| version < needed) {
+            return Err(failure(BAD_INPUT, format!("--banks needs protocol version {needed}")));
         }
         let localnet = place.adopt(Localnet::open_or_init(&place.dir, &init)?)?;
         let known = Banks::read(&localnet.dir)?;

@@ -9,7 +9,7 @@ use anyhow::Context;
 use keyturn_archive::Location;
 use keyturn_chain::control::BlockSettings;
 use keyturn_chain::{Access, Amount, Founder, Genesis, Reader, ValidatorId};
-use keyturn_crypto::{Keys, ProtocolVersion, Rule, Scheme, SecretKey};
+use keyturn_crypto::{Keys, ProtocolVersion, Scheme, SecretKey};
 use keyturn_files::ReaderDir;
 use keyturn_ledger::State;
 use keyturn_node::home::Retention;
@@ -153,12 +153,11 @@ fn draft_genesis(
     let founders = seats.iter().zip(secrets).map(founder).collect();
     let time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let usual = Genesis::new(NAME.to_owned(), time_ms, founders, keyturn_ledger::allocation([])?);
-    let least = init.closed.then_some(Rule::Closure.since()).into_iter();
     let reader = init
         .closed
         .then(|| Reader { name: READER.to_owned(), keys: accounts.reader().keys().fingerprint() });
     let genesis = Genesis {
-        version: init.protocol_version.unwrap_or(least.fold(ProtocolVersion::usual(), Ord::max)),
+        version: init.protocol_version.unwrap_or(usual.version),
         access: Access { is_closed: init.closed, readers: Vec::from_iter(reader) },
         epoch_blocks: init.epoch_blocks.unwrap_or(20),
         block_ms: init.block_ms.unwrap_or(usual.block_ms),

@@ -16,6 +16,7 @@ use super::operators::Goal;
 use super::rng::SimRng;
 use super::schemes::ML_DSA_87;
 use super::storm::Fault;
+use super::versions::first_version;
 use super::world::trace;
 use super::{Effect, Group, Rule, Schemes, Seed, Setup, Simulation, Tactic, Trace};
 
@@ -34,7 +35,7 @@ impl Simulation {
             operators: rng.one_of([validators, validators, validators.div_ceil(2)]),
             epoch_blocks: rng.one_of([10, 10, 10, 11, 14]),
             window_blocks: rng.one_of([20, 40]),
-            version: ProtocolVersion::usual(),
+            version: first_version(seed),
             loses_claims: rng.one_of([false, seed.0 % 5 == 1]),
             skip_blocks: rng.one_of([15, 30, 200_000]),
             schemes: if seed.0 % REAL_SCHEMES_EVERY == REAL_SCHEMES_EVERY - 1 {

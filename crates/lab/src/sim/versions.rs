@@ -16,6 +16,16 @@ use serde::Serialize;
 use super::operators::Goal;
 use super::{Seed, Simulation};
 
+/// A fifth of the runs rise from the version before, and half of those with a clearing house.
+fn is_raised(seed: Seed) -> bool {
+    seed.0 % 8 == 7 || seed.0 % 12 == 2
+}
+
+/// Of the runs that are not raised, one in seven stays on the version before.
+pub(super) fn first_version(seed: Seed) -> ProtocolVersion {
+    if is_raised(seed) || seed.0 % 7 == 4 { ProtocolVersion::V6 } else { ProtocolVersion::usual() }
+}
+
 impl Simulation {
     /// Gives most runs joint accounts, a treasury and a gateway, and some a clearing house or a while with
     /// tight limits on the log.
@@ -43,16 +53,17 @@ impl Simulation {
         }
     }
 
-    /// Has a fifth of the runs rise to the newest version: those with banks, and others at any point.
-    /// Some of their machines have a build that lacks it.
+    /// A raise comes once any clearing house has its assets, and else at any point. Some machines have a
+    /// build that lacks the new version.
     pub(super) fn draw_raise(&mut self, seed: Seed) {
-        if self.clients.wants_banks {
+        if !is_raised(seed) {
+            return;
+        }
+        if self.clients.wants_house {
             self.raise_for_banks();
-        } else if seed.0 % 12 == 2 {
+        } else {
             let place = self.clients.rng.index(self.agenda.goals.len() + 1);
             self.agenda.goals.insert(place, Goal::Version(ProtocolVersion::newest()));
-        } else {
-            return;
         }
         for machine in self.clients.rng.some_of(self.everyone(), 15) {
             self.machines[machine].binary = self.genesis.version;

@@ -58,8 +58,6 @@ pub struct Clients {
     gateway: Option<Gateway>,
     /// Whether a seeded run gets a clearing house. It takes no draw, so other runs stay as they are.
     pub wants_house: bool,
-    /// Whether that run is also raised to protocol version 7.
-    pub wants_banks: bool,
     pub house: Option<House>,
     waiting: Vec<Payment>,
     answered: Vec<Payment>,
@@ -97,7 +95,6 @@ impl Clients {
             treasury: None,
             gateway: None,
             wants_house: seed.0 % 4 == 3,
-            wants_banks: seed.0 % 8 == 7,
             house: None,
             waiting: Vec::new(),
             answered: Vec::new(),
