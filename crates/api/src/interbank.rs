@@ -47,7 +47,7 @@ pub struct EnvelopeQuery {
     pub receipts: bool,
 }
 
-/// The envelopes of one block that one account has sent or received.
+/// The envelopes of one block that one account has received.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Envelopes {
     pub header: Header,

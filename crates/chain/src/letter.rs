@@ -13,6 +13,9 @@ pub struct Sealer {
 }
 
 impl Sealer {
+    /// The encoded length of its capsule.
+    pub const CAPSULE_BYTES: usize = 1156;
+
     /// `None` unless the key [is usable](MessageKey::is_usable).
     pub fn new(
         key: &MessageKey,
@@ -74,6 +77,7 @@ mod tests {
         let sealer = Sealer::new(keys[0].public(), network, alder, birch).unwrap();
         let (capsule, letter) = (sealer.capsule(), sealer.seal(reference, commitment, b"rent"));
         assert_eq!((capsule.key, capsule.encapsulation.len()), (keys[0].fingerprint(), 1120));
+        assert_eq!(crate::encode(&capsule).len(), Sealer::CAPSULE_BYTES);
         let opener = |key: usize, network, sender, receiver| {
             Opener::new((&keys[key], &capsule), network, sender, receiver).unwrap()
         };

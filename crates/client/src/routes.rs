@@ -114,7 +114,7 @@ impl Node {
         self.post_binary(paths::FACTS, encode(facts)).await
     }
 
-    /// The sealed messages that `account` has sent or received at `height`, unverified.
+    /// The sealed messages that `account` has received at `height`, unverified.
     pub async fn envelopes(&self, account: AccountId, height: Height) -> Result<Envelopes> {
         self.get_long_binary(
             &fill(paths::ENVELOPES, account),

@@ -20,6 +20,7 @@ mod kind;
 mod message;
 mod money;
 mod original;
+mod packing;
 mod plaintext;
 mod plan;
 mod received;

@@ -5,10 +5,9 @@ use std::sync::Arc;
 use borsh::BorshDeserialize;
 use keyturn_chain::{Dispatch, encode};
 use keyturn_crypto::{Hash, Salt};
-use miniz_oxide::{deflate, inflate};
 
 use crate::tree::Document;
-use crate::{Error, Kind, Message, Result, returns, telling};
+use crate::{Error, Kind, Message, Result, packing, returns, telling};
 
 pub const MAX_DOCUMENT_BYTES: usize = 128 << 10;
 /// A packed length would tell of the names in it.
@@ -19,7 +18,6 @@ pub(crate) const TOO_LONG: &str =
     "it is too long to deliver: it may have 128 KiB, and 31 KiB once compressed";
 const STORED: u8 = 0;
 const DEFLATED: u8 = 1;
-const LEVEL: u8 = 6;
 
 /// A document with one transaction, and the salt of its commitment. Either bank can disclose it.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -38,7 +36,7 @@ impl Plaintext {
     /// The bytes to seal.
     pub fn pack(&self) -> Result<Arc<[u8]>> {
         if self.document.len() <= MAX_DOCUMENT_BYTES {
-            let packed = deflate::compress_to_vec(self.document.as_bytes(), LEVEL);
+            let packed = packing::pack(self.document.as_bytes());
             let mut bytes = encode(&(self.salt, &self.kind, DEFLATED, packed));
             bytes.resize(bytes.len().next_multiple_of(PADDED_TO), 0);
             if bytes.len() <= MAX_PADDED_BYTES {
@@ -53,7 +51,7 @@ impl Plaintext {
         let (salt, kind, packing, packed) = read.map_err(|_| Error::new("it is malformed"))?;
         let document = match packing {
             STORED => Some(packed).filter(|it| it.len() <= MAX_DOCUMENT_BYTES),
-            DEFLATED => inflate::decompress_to_vec_with_limit(&packed, MAX_DOCUMENT_BYTES).ok(),
+            DEFLATED => packing::unpack(&packed, MAX_DOCUMENT_BYTES),
             _ => None,
         };
         let document = document.and_then(|it| String::from_utf8(it).ok());

@@ -9,9 +9,8 @@ use crate::{Error, Result};
 
 /// Any account's signatures fit in the other half.
 const DISPATCH_BYTES: usize = Transfer::MAX_BYTES / 2;
-/// More than a member takes with the longest details, and than sealing adds to a letter or a receiver.
-const MEMBER_BYTES: usize = 360;
-const CAPSULE_BYTES: usize = 40 + keyturn_chain::Dispatch::MAX_ENCAPSULATION_BYTES;
+/// More than a member takes beside its action, its details and its letter's plaintext.
+const MEMBER_BYTES: usize = 48;
 
 impl Payment {
     /// Orders whose members are `payments`, in bulks of up to `bulk_size`. They have no deadline and no letter.
@@ -42,6 +41,13 @@ impl Payment {
     ) -> Option<Order> {
         let step = |it: &Self| it.order(sender, last_valid).step().expect("each is a leg");
         Order::atomic(sender, last_valid, &Vec::from_iter(payments.into_iter().map(step)))
+    }
+
+    /// If `payments` need several dispatches, it brings each receiver's letters together. They then share a capsule.
+    pub(super) fn group_letters(payments: &mut [Self]) {
+        if fitting(payments) < payments.len() {
+            payments.sort_by_key(|it| it.addressee().map(|(receiver, _)| receiver));
+        }
     }
 
     fn fits_a_dispatch(&self) -> bool {
@@ -122,14 +128,15 @@ impl Packing {
 fn fitting(payments: &[Payment]) -> usize {
     let (mut bytes, mut keys) = (0, Vec::new());
     let fits = |payment: &&Payment| {
-        bytes += MEMBER_BYTES;
+        let own = borsh::object_length(&(&payment.action, &payment.details));
+        bytes += MEMBER_BYTES + own.expect("it has an encoding");
         if let Some((receiver, letter)) = payment.addressee() {
             bytes += letter.plaintext.len();
             match keys.iter().find(|(other, _)| *other == receiver) {
                 Some((_, key)) if *key != letter.key => return false,
                 Some(_) => {}
                 None => {
-                    bytes += CAPSULE_BYTES;
+                    bytes += Sealer::CAPSULE_BYTES;
                     keys.push((receiver, letter.key.clone()));
                 }
             }
@@ -137,4 +144,35 @@ fn fitting(payments: &[Payment]) -> usize {
         payment.fits_a_dispatch() && bytes <= DISPATCH_BYTES
     };
     payments.iter().take(Order::MAX_MEMBERS).take_while(fits).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use keyturn_chain::{Amount, Message, Purpose, Reference};
+    use keyturn_crypto::MemberSecret;
+
+    use super::*;
+    use crate::Letter;
+
+    #[test]
+    fn letters_fill_their_dispatches_and_few_receivers_get_two_capsules() {
+        let key = Arc::new(MemberSecret::from_seed(&[1; 32]).message_key());
+        let payment = |number: u8| {
+            let (receiver, purpose) = (AccountId([number % 39; 32]), Purpose::Hold(Amount(1)));
+            let message = Message { receiver, commitment: Hash::default(), purpose };
+            let bare = Payment::new(Reference([number; 16]), Action::Message(message.into()));
+            let letter = Letter { key: key.clone(), plaintext: [0; 384].into() };
+            Payment { letter: Some(letter), deadline: Some(1), ..bare }
+        };
+        let mut payments = Vec::from_iter((0..250).map(payment));
+        Payment::group_letters(&mut payments);
+        let (network, sender, last_valid) = Default::default();
+        let packing = Packing { network, version: ProtocolVersion::V7, sender, last_valid };
+        let orders = packing.orders(&payments).unwrap();
+        let bytes = Vec::from_iter(orders.iter().map(|it| borsh::object_length(it).unwrap()));
+        assert!(bytes.len() == 2 && bytes.iter().all(|it| *it <= DISPATCH_BYTES), "{bytes:?}");
+        assert!(bytes.iter().sum::<usize>() < 250 * 510 + 41 * Sealer::CAPSULE_BYTES, "{bytes:?}");
+    }
 }

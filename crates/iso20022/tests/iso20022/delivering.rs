@@ -120,7 +120,10 @@ fn a_plaintext_unpacks_only_within_its_bound() {
     let longest = plaintext(MAX_DOCUMENT_BYTES);
     assert_eq!(Plaintext::unpack(&longest.pack().unwrap()), Ok(longest));
     plaintext(MAX_DOCUMENT_BYTES + 1).pack().unwrap_err();
-    let bomb = miniz_oxide::deflate::compress_to_vec(&vec![b'a'; MAX_DOCUMENT_BYTES + 1], 6);
+    let (mut bomb, mut deflate) = ([0; 1024], zlib_rs::Deflate::new(6, false, 15));
+    let status =
+        deflate.compress(&vec![b'a'; MAX_DOCUMENT_BYTES + 1], &mut bomb, zlib_rs::DeflateFlush::Finish);
+    assert_eq!(status, Ok(zlib_rs::Status::StreamEnd));
     let sealed = |packing: u8, bytes: &[u8]| encode(&([1u8; 32], "pacs.008", packing, bytes));
     for wrong in [sealed(1, &bomb), sealed(2, b"a"), sealed(0, &[0xff]), vec![0xff; 64]] {
         Plaintext::unpack(&wrong).unwrap_err();

@@ -54,21 +54,21 @@ async fn dispatch(
 }
 
 #[tokio::test]
-async fn an_account_gets_the_envelopes_that_it_has_sent_or_received_and_no_others() {
+async fn an_account_gets_the_envelopes_that_it_has_received_and_no_others() {
     let net = network().await;
     let capsules = vec![publish(&net, 1).await, publish(&net, 2).await];
     let items = [(1, 1), (2, 2), (3, 1)].map(|(number, to)| credit(&net, number, to));
     let (_, height) = dispatch(&net, 0, (items.into(), capsules), &["held"; 3]).await;
     let node = net.node(0);
-    for (who, numbers) in [(0, &[1, 3, 2][..]), (1, &[1, 3]), (2, &[2]), (3, &[])] {
+    for (who, numbers) in [(0, &[][..]), (1, &[1, 3]), (2, &[2]), (3, &[])] {
         let envelopes = node.envelopes(net.accounts.id(who), height).await.unwrap();
         envelopes.check().unwrap();
         let letters = envelopes.proofs.iter().flat_map(|it| &it.envelope.letters);
         assert_eq!(Vec::from_iter(letters.map(|it| it.1[0])), numbers);
         assert_eq!(envelopes.header.hash(), node.block(height).await.unwrap().hash);
     }
-    let mut changed = node.envelopes(net.accounts.id(0), height).await.unwrap();
-    changed.proofs[1].envelope.letters[0].1 = [9].into();
+    let mut changed = node.envelopes(net.accounts.id(1), height).await.unwrap();
+    changed.proofs[0].envelope.letters[0].1 = [9].into();
     changed.check().unwrap_err();
     for absent in [Height::GENESIS, height + 1_000_000] {
         let code = node.envelopes(net.accounts.id(0), absent).await.unwrap_err().api_code();

@@ -7,6 +7,7 @@ use keyturn_chain::Reference;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::pace::Queue;
 use crate::{Error, Paid, Payment, Result};
 
 /// About three seconds of 10,000 payments a second.
@@ -38,6 +39,10 @@ impl Job {
     pub fn new(payment: Payment) -> Self {
         Self { payment, asked: Instant::now(), may_join: false }
     }
+
+    fn queue(&self) -> Queue {
+        if self.payment.letter.is_some() { Queue::Letters } else { Queue::Plain }
+    }
 }
 
 #[derive(Debug)]
@@ -54,7 +59,8 @@ type Reply = oneshot::Sender<Result<Paid>>;
 pub(super) struct Calls {
     /// Each reference that is queued or under way, with its calls from the oldest.
     open: HashMap<Reference, Vec<Call>>,
-    queue: VecDeque<Reference>,
+    /// For each [`Queue`].
+    queues: [VecDeque<Reference>; 2],
     /// The answers that have yet to be handed over, by their calls' numbers.
     answers: BTreeMap<u64, Box<(Reply, Result<Paid>)>>,
     last_number: u64,
@@ -72,23 +78,23 @@ impl Calls {
         match self.open.entry(job.payment.reference()) {
             Entry::Occupied(calls) => calls.into_mut().push(Call { number, job, reply }),
             Entry::Vacant(place) => {
-                self.queue.push_back(*place.key());
+                self.queues[job.queue() as usize].push_back(*place.key());
                 place.insert(vec![Call { number, job, reply }]);
             }
         }
         Ok(answer)
     }
 
-    pub fn queued(&self) -> usize {
-        self.queue.len()
+    pub fn queued(&self, queue: Queue) -> usize {
+        self.queues[queue as usize].len()
     }
 
     /// The oldest queued payments that someone still waits for. Each is then under way until it is
     /// answered or abandoned.
-    pub fn take(&mut self, most: usize) -> Vec<Job> {
+    pub fn take(&mut self, queue: Queue, most: usize) -> Vec<Job> {
         let mut jobs = Vec::new();
         while jobs.len() < most
-            && let Some(reference) = self.queue.pop_front()
+            && let Some(reference) = self.queues[queue as usize].pop_front()
         {
             if !self.abandon(&[reference]) {
                 jobs.push(self.open[&reference][0].job.clone());
@@ -109,9 +115,9 @@ impl Calls {
                 result = Ok(Paid::Before(*record));
             }
         }
-        if !calls.is_empty() {
+        if let Some(next) = calls.first() {
+            self.queues[next.job.queue() as usize].push_back(payment.reference());
             self.open.insert(payment.reference(), calls);
-            self.queue.push_back(payment.reference());
         }
     }
 
@@ -159,7 +165,7 @@ mod tests {
     }
 
     fn taken(calls: &mut Calls) -> Vec<Payment> {
-        calls.take(9).into_iter().map(|it| it.payment).collect()
+        calls.take(Queue::Plain, 9).into_iter().map(|it| it.payment).collect()
     }
 
     #[test]
@@ -168,7 +174,7 @@ mod tests {
         let [gone, mut first, mut rival] = [5, 5, 6].map(|it| calls.add(job(1, it)).unwrap());
         assert_eq!(taken(&mut calls), [job(1, 5).payment]);
         let mut late = calls.add(job(1, 5)).unwrap();
-        assert_eq!(calls.take(9), []);
+        assert_eq!(calls.take(Queue::Plain, 9), []);
         drop(gone);
         let record =
             Record { id: TransferId::default(), height: Height(1), outcome: Outcome::Settled };
@@ -185,7 +191,7 @@ mod tests {
     fn the_oldest_calls_get_their_answers_first() {
         let mut calls = Calls::default();
         let mut answers = Vec::from_iter((0..100).map(|it| calls.add(job(it, 1)).unwrap()));
-        calls.take(100).iter().rev().for_each(|it| calls.answer(&it.payment, Err(Error::TooOld)));
+        calls.take(Queue::Plain, 100).iter().rev().for_each(|it| calls.answer(&it.payment, Err(Error::TooOld)));
         calls.take_answers().into_iter().for_each(|(reply, paid)| drop(reply.send(paid)));
         assert_eq!(answers.iter_mut().position(|it| it.try_recv().is_err()), Some(ANSWERS_A_ROUND));
         assert_eq!(calls.counts.waiting, 100 - ANSWERS_A_ROUND);
@@ -197,9 +203,9 @@ mod tests {
         let add = |reference| calls.add(job(reference, 1)).unwrap();
         let mut answers = Vec::from_iter((0..MAX_CALLS as u128).map(add));
         assert_eq!(calls.add(job(0, 1)).unwrap_err(), Error::Busy);
-        let under_way = Vec::from_iter(calls.take(3).iter().map(|it| it.payment.reference()));
+        let under_way = Vec::from_iter(calls.take(Queue::Plain, 3).iter().map(|it| it.payment.reference()));
         answers.truncate(1);
-        assert!(!calls.abandon(&under_way) && calls.take(9).is_empty());
+        assert!(!calls.abandon(&under_way) && calls.take(Queue::Plain, 9).is_empty());
         assert_eq!(calls.counts.waiting, 1);
         answers.clear();
         assert!(calls.abandon(&under_way) && calls.open.is_empty());

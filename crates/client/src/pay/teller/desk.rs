@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::calls::{Calls, Counts, Job};
-use super::pace::Pace;
+use super::pace::{Pace, Queue};
 use crate::log::Sender;
 use crate::past::{Currency, Sieve};
 use crate::pay::asking::{Asking, Source};
@@ -39,7 +39,7 @@ pub(super) struct Desk {
     sender: OnceCell<Sender>,
     sieve: OnceLock<Sieve>,
     calls: Mutex<Calls>,
-    /// Signals that the queue has its first payment, or a whole bulk.
+    /// Signals that a queue has its first payment, or a whole bulk.
     has_work: Notify,
     has_answers: Notify,
     pace: Mutex<Pace>,
@@ -114,9 +114,11 @@ impl Desk {
     fn change_calls<T>(&self, change: impl FnOnce(&mut Calls) -> T) -> T {
         let mut calls = self.calls.lock();
         let had_answers = calls.has_answers();
-        let (before, result) = (calls.queued(), change(&mut calls));
-        if calls.queued() > before && [1, Order::MAX_MEMBERS].contains(&calls.queued()) {
-            self.has_work.notify_one();
+        let (before, result) = (Queue::ALL.map(|it| calls.queued(it)), change(&mut calls));
+        for (before, queued) in before.into_iter().zip(Queue::ALL.map(|it| calls.queued(it))) {
+            if queued > before && [1, Order::MAX_MEMBERS].contains(&queued) {
+                self.has_work.notify_one();
+            }
         }
         if calls.has_answers() && !had_answers {
             self.has_answers.notify_one();
@@ -139,14 +141,13 @@ impl Desk {
 
     /// Sends what is queued, for ever.
     pub async fn gather(self: Arc<Self>) {
-        let (light, mut bulks) = (self.light(), JoinSet::new());
+        let mut bulks = JoinSet::new();
         let (mut payments, mut sifting) = (0, JoinSet::new());
         loop {
-            let queued = self.calls.lock().queued();
-            let due = self.start + self.pace.lock().next(light.block_time());
-            if queued >= Order::MAX_MEMBERS || (queued > 0 && due <= Instant::now()) {
-                let jobs = self.calls.lock().take(Order::MAX_MEMBERS);
-                self.pace.lock().note_leaving(self.start.elapsed());
+            let next = self.next_bulk();
+            if let Some((_, queue)) = next.filter(|(due, _)| *due <= Instant::now()) {
+                let jobs = self.calls.lock().take(queue, Order::MAX_MEMBERS);
+                self.pace.lock().note_leaving(queue, self.start.elapsed());
                 payments += jobs.len();
                 if payments >= MANY_PAYMENTS
                     && sifting.is_empty()
@@ -159,7 +160,7 @@ impl Desk {
             }
             tokio::select! {
                 () = self.has_work.notified() => {}
-                () = sleep_until(due), if queued > 0 => {}
+                () = sleep_until(next.map_or(self.start, |it| it.0)), if next.is_some() => {}
                 Some(ended) = bulks.join_next() => {
                     if let Some(panic) = ended.err().and_then(|it| it.try_into_panic().ok()) {
                         std::panic::resume_unwind(panic);
@@ -167,6 +168,16 @@ impl Desk {
                 }
             }
         }
+    }
+
+    /// When the next bulk is due, and from which queue.
+    fn next_bulk(&self) -> Option<(Instant, Queue)> {
+        let due = |queue| match self.calls.lock().queued(queue) {
+            0 => None,
+            Order::MAX_MEMBERS.. => Some((self.start, queue)),
+            _ => Some((self.start + self.pace.lock().next(queue, self.light().block_time()), queue)),
+        };
+        Queue::ALL.into_iter().filter_map(due).min_by_key(|it| it.0)
     }
 
     async fn make_sieve(self: Arc<Self>, sender: Sender) {
@@ -236,7 +247,8 @@ impl Desk {
         let Some(first) = jobs.first() else { return };
         let asked =
             jobs.iter().filter(has_slash).map(|it| it.asked).fold(first.asked, Instant::max);
-        let list = Vec::from_iter(jobs.into_iter().map(|it| it.payment));
+        let mut list = Vec::from_iter(jobs.into_iter().map(|it| it.payment));
+        Payment::group_letters(&mut list);
         let bulk = Bulk {
             desk: self,
             payments: &list,

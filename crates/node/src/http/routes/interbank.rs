@@ -55,7 +55,7 @@ pub async fn facts(
     Ok(typed(BINARY, encode(&blocks.find(search).await?)))
 }
 
-/// The sealed messages that an account has sent or received in one block, with their proofs.
+/// The sealed messages that an account has received in one block, with their proofs.
 #[utoipa::path(
     get, path = paths::ENVELOPES, tag = "accounts",
     params(("id" = String, Path, description = "The account's id."), EnvelopeQuery),
@@ -74,20 +74,17 @@ pub async fn envelopes(
     let effort =
         if receipts { block.body.transfers.len() } else { block.body.enclosures.envelopes.len() };
     let prove = move |_: &ChainStore| {
-        // All letters of an envelope have one sender and one receiver.
-        let is_party = |envelope: &Envelope| {
-            let first =
-                envelope.letters.first().and_then(|it| block.body.transfers.get(it.0 as usize));
-            first.is_some_and(|(transfer, _)| {
-                transfer.order.sender == account
-                    || matches!(&transfer.order.action, Action::Message(it) if it.receiver == account)
+        let is_for_it = |&position: &u32| {
+            let transfer = block.body.transfers.get(position as usize);
+            transfer.is_some_and(|(transfer, _)| {
+                matches!(&transfer.order.action, Action::Message(it) if it.receiver == account)
             })
         };
-        let proofs = EnvelopeProof::in_body(&block.body, block.contents, is_party);
+        // All letters of an envelope have one receiver.
+        let is_its = |it: &Envelope| it.letters.first().is_some_and(|it| is_for_it(&it.0));
+        let proofs = EnvelopeProof::in_body(&block.body, block.contents, is_its);
         let is_received = |&position: &u32| {
-            let (transfer, outcome) = &block.body.transfers[position as usize];
-            matches!(&transfer.order.action, Action::Message(it) if it.receiver == account)
-                && !outcome.is_rejected()
+            is_for_it(&position) && !block.body.transfers[position as usize].1.is_rejected()
         };
         let letters = proofs.iter().filter(|_| receipts).flat_map(|it| &it.envelope.letters);
         let receipt =
