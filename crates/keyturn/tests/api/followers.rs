@@ -337,7 +337,8 @@ async fn a_standby_with_one_peer_serves_clients_and_raises_no_alert() {
 #[tokio::test]
 async fn a_follower_of_an_earlier_release_gives_no_state_once_its_peer_is_cut_off() {
     let build = env::var("KEYTURN_RELEASE_0_4").unwrap_or(env!("CARGO_BIN_EXE_keyturn").into());
-    let mut net = Net::stopped(&settings(4));
+    let protocol_version = Some(keyturn_crypto::ProtocolVersion::V6);
+    let mut net = Net::stopped(&keyturn::localnet::Init { protocol_version, ..settings(4) });
     net.localnet.0 = net.localnet.clone().with_binary(build);
     net.localnet.up().await.unwrap();
     let follower = Extra::start(&net, peer(&net, 0), None).await.ready().await;

@@ -5,13 +5,14 @@ use std::time::Instant;
 use keyturn::localnet::Process;
 
 use super::*;
-use crate::support::DEADLINE;
+use crate::support::{DEADLINE, at_version};
 
 #[test]
 #[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn nodes_of_release_0_4_and_of_this_one_join_by_each_others_snapshots() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&Init { archive: None, ..pruning(1, directory(&sandbox)) });
+    let init = Init { archive: None, ..pruning(1, directory(&sandbox)) };
+    let net = sandbox.network(&at_version(6, init));
     sandbox.ok("account new bank --suite lattice");
     let opened = sandbox.ok("account open bank --from test:90 --amount 9");
     wait_blocks(&net, 0, 20);

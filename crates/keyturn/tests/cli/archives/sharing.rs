@@ -85,7 +85,8 @@ fn a_node_writes_its_lost_mark_and_the_genesis_file_again() {
 #[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn a_node_of_release_0_4_shares_the_archive_with_an_upgraded_one_and_neither_loses_anything() {
     let sandbox = Sandbox::new();
-    let new = sandbox.stopped_network(&pruning(2, directory(&sandbox)));
+    let new =
+        sandbox.stopped_network(&crate::support::at_version(6, pruning(2, directory(&sandbox))));
     let old = new.clone().with_binary(crate::release::release());
     let (nodes, mut paid) = ([0, 1].map(|index| new.node(index).unwrap()), Vec::new());
     old.start(&[0, 1]).unwrap();

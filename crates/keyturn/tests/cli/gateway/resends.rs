@@ -103,7 +103,7 @@ fn a_look_up_never_calls_a_payment_to_its_account_unpaid() {
 #[test]
 #[ignore = "needs release 0.4.1, in KEYTURN_RELEASE_0_4"]
 fn beside_a_gateway_of_release_0_4_1_nothing_is_paid_twice_or_gets_a_wrong_status() {
-    let (sandbox, _net) = with_bank(&quick(1));
+    let (sandbox, _net) = with_bank(&at_version(6, quick(1)));
     let (new, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
     let old = release_0_4_1(&sandbox);
     let both = |number: u32| {
