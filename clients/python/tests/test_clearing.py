@@ -269,6 +269,21 @@ def test_a_settlers_hold_for_other_terms_takes_no_reference_of_its_own_terms(
     assert state(network, client, terms)[0] == "settled"
 
 
+@pytest.mark.parametrize("prefix", [b"\xffanswr", b"\xffretrn", b"\xffnotes"])
+def test_no_order_takes_a_reference_of_the_messages_between_banks(client, bank, prefix):
+    name = prefix + bytes(10)
+    rows = [Payment(bank.account, 1, name)]
+    for order in (
+        partial(client.pay, bank, bank.account, 1, name),
+        partial(client.cancel, bank, name),
+        partial(client.pay_many, bank, rows),
+        partial(client.pay_atomically, bank, rows),
+        partial(client.draft, bank, rows),
+    ):
+        with pytest.raises(Invalid, match="kept for answers, returns and recalls"):
+            order()
+
+
 def test_no_other_order_takes_a_reference_of_an_attempt(network, client, bank, tmp_path):
     house = network.fund(tmp_path / "house")
     terms = draw(network, house, (bank, house, 300), (house, bank, 100))

@@ -127,6 +127,19 @@ impl Light {
         self.shows_received(account, reference, since..=last, None).await
     }
 
+    /// A height below which this process's index proves that `account` has received nothing under any of
+    /// `references`.
+    pub async fn unreceived_below(&self, account: AccountId, references: &[Reference]) -> Height {
+        let mut heights = Vec::new();
+        for &reference in references {
+            match self.received_up_to(account, reference, false).await {
+                Some((mark, false)) => heights.push(mark.through.next()),
+                _ => return Height::GENESIS,
+            }
+        }
+        heights.into_iter().min().unwrap_or_default()
+    }
+
     /// `known` is the hash of the account's entries before `heights`.
     async fn shows_received(
         &self,

@@ -99,9 +99,10 @@ fn sealed(
             }
         }
         Kind::Recall | Kind::Resolution => {
-            let it = Telling::parse(input, kind)?;
-            let (action, plaintext) = it.order(SENDER, it.receiver(directory)?, secret);
-            all.push((plaintext, it.reference(RECEIVER), action));
+            for it in Telling::parse(input, kind)? {
+                let (action, plaintext) = it.order(SENDER, it.receiver(directory)?, secret);
+                all.push((plaintext, it.reference(RECEIVER), action));
+            }
         }
     }
     Ok(all)

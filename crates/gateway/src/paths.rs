@@ -9,6 +9,7 @@ pub const ACCEPT: &str = "/v1/holds/{id}/accept";
 pub const DECLINE: &str = "/v1/holds/{id}/decline";
 pub const ACCOUNT: &str = "/v1/account";
 pub const INCOMING: &str = "/v1/incoming";
+pub const RECEIVED: &str = "/v1/incoming/{payer}/{reference}";
 pub const ISO_20022: &str = "/v1/iso20022";
 pub const INBOX: &str = "/v1/iso20022/inbox";
 pub const MESSAGE: &str = "/v1/iso20022/messages/{id}";

@@ -27,6 +27,7 @@ mod received;
 mod report;
 mod returns;
 mod scan;
+mod schema;
 mod statement;
 mod summary;
 mod telling;

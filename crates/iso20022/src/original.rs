@@ -57,6 +57,8 @@ pub struct Original {
     /// Its `OrgnlMsgId` and `OrgnlMsgNmId`.
     pub message: Option<String>,
     pub definition: Option<String>,
+    /// Its `OrgnlCreDtTm`, in milliseconds since 1970.
+    pub(crate) created: Option<u64>,
     pub ids: Ids,
     /// The chain's reference, as a statement or the inbox gives it.
     clearing_reference: Option<Reference>,
@@ -98,6 +100,9 @@ impl Original {
         Ok(Self {
             message: of_group("OrgnlMsgId")?,
             definition: of_group("OrgnlMsgNmId")?,
+            created: of_group("OrgnlCreDtTm")?.and_then(|it: String| {
+                it.parse::<jiff::Timestamp>().ok()?.as_millisecond().try_into().ok()
+            }),
             ids: Ids::quoted_in(transaction)?,
             clearing_reference: transaction.field("OrgnlClrSysRef")?.and_then(|it| it.parse().ok()),
             debtor_agent: Agent::at(transaction, "OrgnlTxRef/DbtrAgt")?,

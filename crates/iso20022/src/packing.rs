@@ -25,7 +25,8 @@ pub(crate) fn unpack(packed: &[u8], limit: usize) -> Option<Vec<u8>> {
     while inflate.total_out() as usize == bytes.len() && bytes.len() <= limit {
         let (read, written) = (inflate.total_in() as usize, bytes.len());
         bytes.resize((4 * written).max(4 << 10).min(limit + 1), 0);
-        let status = inflate.decompress(&packed[read..], &mut bytes[written..], InflateFlush::NoFlush);
+        let status =
+            inflate.decompress(&packed[read..], &mut bytes[written..], InflateFlush::NoFlush);
         if status.ok()? == Status::StreamEnd {
             bytes.truncate(inflate.total_out() as usize);
             return Some(bytes).filter(|it| it.len() <= limit);

@@ -11,7 +11,7 @@ use itertools::Itertools;
 use jiff::ZonedDateTime;
 use keyturn_chain::{AccountId, Action, Amount, Details, Purpose, Reference};
 use keyturn_crypto::{MemberSecret, ProtocolVersion, Salt};
-use keyturn_names::{Claim, KEPT_FOR_TERMS, ReferenceText, TransactionName, is_of_terms};
+use keyturn_names::{Claim, ReferenceText, TransactionName, require_ordinary};
 use uuid::Uuid;
 
 use crate::directory::Agent;
@@ -20,21 +20,8 @@ use crate::money::Decimal;
 use crate::report::{Code, Fault};
 use crate::scan::Fields;
 use crate::summary::{Summary, mark_of, old_mark_of};
-use crate::tree::{Document, Element};
+use crate::tree::Document;
 use crate::{Currency, Directory, Error, Instruction, Kind, Message, Plaintext, Reach, due};
-
-/// What every version requires of a header and of a transaction. A bank must get no less.
-const REQUIRED: [&str; 9] = [
-    "GrpHdr/CreDtTm",
-    "GrpHdr/SttlmInf/SttlmMtd",
-    "CdtTrfTxInf/PmtId/EndToEndId",
-    "CdtTrfTxInf/IntrBkSttlmAmt",
-    "CdtTrfTxInf/ChrgBr",
-    "CdtTrfTxInf/Dbtr",
-    "CdtTrfTxInf/DbtrAgt/FinInstnId",
-    "CdtTrfTxInf/CdtrAgt/FinInstnId",
-    "CdtTrfTxInf/Cdtr",
-];
 
 /// How one account takes messages.
 #[derive(Debug, Clone)]
@@ -145,12 +132,12 @@ impl Scheme<'_> {
         }
         for (at, (it, transaction)) in plan.iter_mut().zip(transactions).enumerate() {
             if let (Action::Message(_), Reach::Sealed(key)) = (&it.action, &it.intent.reach) {
-                let document = shell.around(transaction, ["IntrBkSttlmAmt", "TtlIntrBkSttlmAmt"]);
-                let delivery = require_parts(&document.body).and_then(|()| {
+                let mut document =
+                    shell.around(transaction, ["IntrBkSttlmAmt", "TtlIntrBkSttlmAmt"]);
+                let delivery = document.write_to_deliver().and_then(|xml| {
                     let deadline = self.answer_by(&document)?;
                     let plaintext =
-                        Plaintext::of(self.salt(it.reference), Kind::Transfer, document.write())
-                            .pack()?;
+                        Plaintext::of(self.salt(it.reference), Kind::Transfer, xml).pack()?;
                     Ok(Delivery { key: key.clone(), plaintext, deadline })
                 });
                 it.delivery = Some(delivery.map_err(|cause| cause.in_transaction(at))?);
@@ -171,14 +158,6 @@ impl Scheme<'_> {
         let start = u64::try_from(start.as_millisecond()).unwrap_or(0);
         Ok(start.saturating_add(self.answer_within.as_millis() as u64))
     }
-}
-
-/// `body` has one transaction.
-pub(crate) fn require_parts(body: &Element) -> Result<(), Error> {
-    for path in REQUIRED {
-        body.find(path)?.ok_or_else(|| Error::new(format_args!("it needs {path}")))?;
-    }
-    Ok(())
 }
 
 pub(crate) fn amount(fields: &Fields, currency: &Currency) -> Result<Amount, Fault> {
@@ -237,11 +216,8 @@ impl<'a> Name<'a> {
                 (name.text(), Some(name))
             }
         };
-        let reference =
-            Some(text.reference()).filter(|it| !is_of_terms(*it)).ok_or(KEPT_FOR_TERMS)?;
-        if reference.is_reserved() {
-            return Err("its UETR begins as the references of answers, returns and recalls do");
-        }
+        let reference = text.reference();
+        require_ordinary(reference)?;
         Ok(Self { text, reference, by_id })
     }
 }

@@ -29,7 +29,8 @@ impl Recipient<'_> {
     /// Checks `plaintext` against the statement's `entry` for its order.
     pub fn check(&self, plaintext: &Plaintext, entry: &Entry) -> Result<Received> {
         let (kind, bytes) = (plaintext.known_kind()?, plaintext.document.as_bytes());
-        let document = Document::parse(bytes, kind)?;
+        let mut document = Document::parse(bytes, kind)?;
+        document.conform()?;
         document.body.required(&header_of(kind).join("/"))?;
         let (role, content, amount, is_named, agent, ids): (_, _, _, _, Agent, _) = match kind {
             Kind::Transfer => {
@@ -37,7 +38,6 @@ impl Recipient<'_> {
                 let it = plan::only_transaction(&message)?;
                 message.objection().map_or(Ok(()), Err)?;
                 message.check_totals().map_err(|fault| Error::new(fault.cause))?;
-                plan::require_parts(&document.body)?;
                 let amount = plan::amount(it.fields, self.currency).ok();
                 let is_named = it.reference == entry.reference;
                 (Role::Creditor, it.content, amount, is_named, it.agent, Ids::of(it.fields))
@@ -46,8 +46,12 @@ impl Recipient<'_> {
                 let it = Return::all_of(document.clone())?.into_iter().exactly_one();
                 let it = it.map_err(|_| Error::new("it has more than one transaction"))?;
                 let is_attempt = |original| {
-                    let of = |number| Reference::of_return(self.account, original, None, number);
-                    (1..=Return::MAX_ATTEMPTS).any(|number| of(number) == entry.reference)
+                    let attempts =
+                        (1..=Return::MAX_ATTEMPTS).cartesian_product([None, it.original.created]);
+                    attempts.into_iter().any(|(number, created)| {
+                        Reference::of_return(self.account, original, created, number)
+                            == entry.reference
+                    })
                 };
                 let is_named = it.original.reference().is_some_and(is_attempt);
                 let (content, amount) =
@@ -55,7 +59,8 @@ impl Recipient<'_> {
                 (Role::Receiver, content, amount, is_named, it.instructed, it.original.ids)
             }
             _ => {
-                let it = Telling::of(&document)?;
+                let it = Telling::all_of(document.clone())?.into_iter().exactly_one();
+                let it = it.map_err(|_| Error::new("it has more than one transaction"))?;
                 let is_named = it.reference(self.account) == entry.reference;
                 (Role::Told, it.content, Some(entry.amount), is_named, it.assignee, it.ids)
             }

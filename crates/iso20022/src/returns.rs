@@ -1,6 +1,8 @@
 //! A pacs.004, which pays a settled payment back.
 
-use keyturn_chain::{AccountId, Action, Amount, Details, Message, Pledge, Purpose, Reference};
+use keyturn_chain::{
+    AccountId, Action, Amount, Details, Message, Pledge, Purpose, Reference, format_time,
+};
 use keyturn_crypto::MemberSecret;
 
 use crate::answer::each;
@@ -131,15 +133,21 @@ impl Return {
             let (code, most) = (currency.code(), currency.format(payment.amount)?);
             return Err(Error::new(format_args!("{} must be up to {code} {most}", AMOUNTS[0])));
         };
-        if payment.details.created.is_some() {
-            return Err(Error::new("the payment has a `created`, so pay it back in JSON"));
-        } else if directory.denies(&self.instructed, &payment.sender) {
+        if directory.denies(&self.instructed, &payment.sender) {
             return Err(Error::new("InstdAgt is not the bank that made the payment"));
         }
         let mut document = Document::parse(self.xml.as_bytes(), Kind::Return)?;
         if self.original.ids.uetr.is_none() {
             let transaction = document.body.child_mut("TxInf").expect("it has one");
             transaction.put("OrgnlClrSysRef", payment.reference, &BEFORE_REFERENCE);
+        }
+        if let Some(created) = payment.details.created {
+            let own = document.body.find("TxInf/OrgnlGrpInf")?.is_some();
+            let outer =
+                if own { document.body.child_mut("TxInf") } else { Some(&mut document.body) };
+            let group = outer.and_then(|it| it.child_mut("OrgnlGrpInf"));
+            let group = group.ok_or_else(|| Error::new("it needs OrgnlGrpInf"))?;
+            group.put("OrgnlCreDtTm", format_time(created), &["OrgnlMsgId", "OrgnlMsgNmId"]);
         }
         let (currency, sum) = (currency.code().to_owned(), self.sum.value);
         let summary = Summary { currency, sum, agent: "RETURN".to_owned(), mark: None };
@@ -156,7 +164,8 @@ impl Repayment {
 
     /// `number` counts from 1.
     pub fn reference(&self, number: u32) -> Reference {
-        Reference::of_return(self.payment.sender, self.payment.reference, None, number)
+        let Pledge { sender, reference, ref details, .. } = self.payment;
+        Reference::of_return(sender, reference, details.created, number)
     }
 
     pub fn attempt(&self, number: u32, secret: &MemberSecret) -> Attempt {

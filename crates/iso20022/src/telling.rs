@@ -4,13 +4,27 @@ use itertools::Itertools;
 use keyturn_chain::{AccountId, Action, Message, Purpose, Reference};
 use keyturn_crypto::MemberSecret;
 
+use crate::answer::each;
 use crate::directory::Agent;
-use crate::tree::{Document, Element};
-use crate::{Directory, Error, Ids, Kind, Original, Plaintext, Result};
+use crate::tree::{Document, Element, Node};
+use crate::{Directory, Error, Ids, Kind, MAX_BYTES, Original, Plaintext, Result};
 
 /// What a resend may change. No commitment covers these, and this list never changes.
-pub(crate) const FREE: [&str; 2] = ["Assgnmt/Id", "Assgnmt/CreDtTm"];
+pub(crate) const FREE: [&str; 3] = ["Assgnmt/Id", "Assgnmt/CreDtTm", "CtrlData"];
 
+/// With the assignment's id, these name a transaction that has no id of its own.
+const QUOTED: [&str; 5] =
+    ["OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId", "OrgnlUETR", "OrgnlClrSysRef"];
+
+/// The element that groups transactions, that of a transaction, and that of its id.
+fn names(kind: Kind) -> [&'static str; 3] {
+    match kind {
+        Kind::Recall => ["Undrlyg", "TxInf", "CxlId"],
+        _ => ["CxlDtls", "TxInfAndSts", "CxlStsId"],
+    }
+}
+
+/// One transaction of such a message.
 #[derive(Debug, Clone)]
 pub struct Telling {
     kind: Kind,
@@ -26,38 +40,81 @@ pub struct Telling {
 
 impl Telling {
     /// `kind` is [`Kind::Recall`] or [`Kind::Resolution`].
-    pub fn parse(bytes: &[u8], kind: Kind) -> Result<Self> {
-        Self::of(&Document::parse(bytes, kind)?)
+    pub fn parse(bytes: &[u8], kind: Kind) -> Result<Vec<Self>> {
+        Self::all_of(Document::parse(bytes, kind)?)
     }
 
-    pub(crate) fn of(document: &Document) -> Result<Self> {
-        let [outer, inner, own] = match document.kind {
-            Kind::Recall => ["Undrlyg", "TxInf", "CxlId"],
-            _ => ["CxlDtls", "TxInfAndSts", "CxlStsId"],
-        };
-        let (body, nothing) = (&document.body, Element::default());
-        let transaction = body.all(outer).flat_map(|it| it.all(inner)).at_most_one();
-        let transaction =
-            transaction.map_err(|_| Error::new("it may have only one transaction"))?;
-        if transaction.is_none() && document.kind == Kind::Recall {
-            return Err(Error::new("it needs Undrlyg/TxInf"));
+    pub(crate) fn all_of(document: Document) -> Result<Vec<Self>> {
+        let [outer, inner, _] = names(document.kind);
+        let lacks = || Error::new(format_args!("each {outer} needs a {inner}"));
+        let count = document.body.all(outer).flat_map(|it| it.all(inner)).count();
+        if document.body.field("CtrlData/NbOfTxs")?.is_some_and(|it| it.parse() != Ok(count)) {
+            return Err(Error::new(format_args!("NbOfTxs should be {count}")));
+        } else if count == 0 {
+            return if document.kind == Kind::Recall {
+                Err(lacks())
+            } else {
+                Ok(vec![Self::of(document)?])
+            };
         }
-        let (transaction, assignment) = (transaction.unwrap_or(&nothing), body.required(FREE[0])?);
-        let id = transaction.field(own)?.unwrap_or(assignment).to_owned();
+        let ((shell, groups), mut parts) = (document.split(outer), Vec::new());
+        shell.require_copies(count)?;
+        let groups = Vec::from_iter(groups.into_iter().map(|mut it| (it.take_all(inner), it)));
+        for ((place, transactions), group) in &groups {
+            if transactions.is_empty() {
+                return Err(lacks());
+            }
+            parts.extend(transactions.iter().map(|it| (group, *place, it)));
+        }
+        let mut bytes = 0;
+        let all = each(parts, |(group, place, transaction)| {
+            let mut group = group.clone();
+            group.nodes.insert(place, Node::Element(transaction.clone()));
+            let mut document = shell.with(group);
+            if count > 1 {
+                document.body.remove("CtrlData");
+            }
+            let it = Self::of(document)?;
+            bytes += it.xml.len();
+            let too_long =
+                || Error::new("each is delivered with all that they share, so send it in parts");
+            (bytes <= 2 * MAX_BYTES).then_some(it).ok_or_else(too_long)
+        })?;
+        match all.iter().map(|it| &it.id).all_unique() {
+            true => Ok(all),
+            false => Err(Error::new("two of its transactions have the same ids")),
+        }
+    }
+
+    /// `document` has one transaction, or none.
+    fn of(mut document: Document) -> Result<Self> {
+        let [outer, inner, own] = names(document.kind);
+        let definition = document.definition.clone();
+        let (xml, body, nothing) =
+            (document.write_to_deliver()?, &document.body, Element::default());
+        let transaction = body.all(outer).flat_map(|it| it.all(inner)).next().unwrap_or(&nothing);
+        let assignment = body.required(FREE[0])?;
+        let id = match transaction.field(own)? {
+            Some(id) => id.to_owned(),
+            None => {
+                let quoted = QUOTED.iter().filter_map(|it| transaction.field(it).transpose());
+                [Ok(assignment)]
+                    .into_iter()
+                    .chain(quoted)
+                    .process_results(|mut it| it.join("\n"))?
+            }
+        };
         let assignee = Agent::at(body, "Assgnmt/Assgne/Agt")?;
         if assignee.ids().next().is_none() {
             return Err(Error::new("it needs a BIC or a member id in Assgnmt/Assgne/Agt"));
         }
-        let ids = Original::read(transaction, None)?.ids;
-        let (message, content) =
-            ((assignment.to_owned(), document.definition.clone()), document.canonical(&FREE));
         Ok(Self {
             kind: document.kind,
-            message,
-            xml: document.write_to_deliver()?,
-            content,
+            message: (assignment.to_owned(), definition),
+            xml,
+            content: document.canonical(&FREE),
             id,
-            ids,
+            ids: Original::read(transaction, None)?.ids,
             assignee,
         })
     }

@@ -22,13 +22,13 @@ const SCHEMA_INSTANCE: &str = "http://www.w3.org/2001/XMLSchema-instance";
 pub(crate) struct Element {
     pub name: String,
     /// `None` is the message's own.
-    space: Option<String>,
-    attributes: Vec<(String, String)>,
-    nodes: Vec<Node>,
+    pub space: Option<String>,
+    pub attributes: Vec<(String, String)>,
+    pub nodes: Vec<Node>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
-enum Node {
+pub(crate) enum Node {
     Text(String),
     Element(Element),
 }
@@ -62,7 +62,9 @@ impl Document {
         xml + "</Document>"
     }
 
-    pub fn write_to_deliver(&self) -> Result<String> {
+    /// It fails unless the other bank's gateway will take it.
+    pub fn write_to_deliver(&mut self) -> Result<String> {
+        self.conform()?;
         Some(self.write())
             .filter(|it| it.len() <= MAX_DOCUMENT_BYTES)
             .ok_or_else(|| Error::new(TOO_LONG))
@@ -77,13 +79,7 @@ impl Document {
 
     /// Takes out its transactions, which are the elements `name` of its body.
     pub fn split(mut self, name: &str) -> (Shell, Vec<Element>) {
-        let is_one = |it: &Node| matches!(it, Node::Element(it) if it.is(name));
-        let place = self.body.nodes.iter().position(is_one).unwrap_or_default();
-        let taken = self.body.nodes.extract_if(.., |it| is_one(it)).filter_map(|it| match it {
-            Node::Element(it) => Some(it),
-            Node::Text(_) => None,
-        });
-        let transactions = taken.collect();
+        let (place, transactions) = self.body.take_all(name);
         (Shell { document: self, place }, transactions)
     }
 }
@@ -106,29 +102,41 @@ impl Shell {
         }
     }
 
+    /// The message that has only `transaction`.
+    pub fn with(&self, transaction: Element) -> Document {
+        let mut document = self.document.clone();
+        document.body.nodes.insert(self.place, Node::Element(transaction));
+        document
+    }
+
     /// The message that has only `transaction`, whose `amount` is then the header's `total`.
     pub fn around(&self, transaction: Element, [amount, total]: [&str; 2]) -> Document {
-        let mut document = self.document.clone();
+        let amount = transaction.all(amount).next().cloned();
+        let mut document = self.with(transaction);
         if let Some(header) = document.body.child_mut("GrpHdr") {
             header.set_text("NbOfTxs", 1);
             header.remove("CtrlSum");
-            let amount = transaction.children().find(|it| it.is(amount));
             if let Some((total, amount)) = header.child_mut(total).zip(amount) {
-                *total = Element { name: total.name.clone(), ..amount.clone() };
+                *total = Element { name: total.name.clone(), ..amount };
             }
         }
-        document.body.nodes.insert(self.place, Node::Element(transaction));
         document
     }
 }
 
 impl Element {
-    fn is(&self, name: &str) -> bool {
+    pub fn is(&self, name: &str) -> bool {
         self.name == name && self.space.is_none()
     }
 
     pub fn children(&self) -> impl Iterator<Item = &Self> {
         self.nodes.iter().filter_map(|it| if let Node::Element(it) = it { Some(it) } else { None })
+    }
+
+    pub fn children_mut(&mut self) -> impl Iterator<Item = &mut Self> {
+        self.nodes
+            .iter_mut()
+            .filter_map(|it| if let Node::Element(it) = it { Some(it) } else { None })
     }
 
     pub fn all<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Self> {
@@ -173,10 +181,7 @@ impl Element {
     }
 
     pub fn child_mut(&mut self, name: &str) -> Option<&mut Self> {
-        self.nodes.iter_mut().find_map(|node| match node {
-            Node::Element(it) if it.is(name) => Some(it),
-            _ => None,
-        })
+        self.children_mut().find(|it| it.is(name))
     }
 
     /// It does nothing unless it has the child `name`.
@@ -196,7 +201,18 @@ impl Element {
             .insert(place, Node::Element(Self { name: name.into(), nodes, ..Self::default() }));
     }
 
-    fn remove(&mut self, name: &str) {
+    /// Takes out its children `name`, and says where the first one was.
+    pub fn take_all(&mut self, name: &str) -> (usize, Vec<Self>) {
+        let is_one = |it: &Node| matches!(it, Node::Element(it) if it.is(name));
+        let place = self.nodes.iter().position(is_one).unwrap_or_default();
+        let taken = self.nodes.extract_if(.., |it| is_one(it)).filter_map(|it| match it {
+            Node::Element(it) => Some(it),
+            Node::Text(_) => None,
+        });
+        (place, taken.collect())
+    }
+
+    pub fn remove(&mut self, name: &str) {
         self.nodes.retain(|node| !matches!(node, Node::Element(it) if it.is(name)));
     }
 

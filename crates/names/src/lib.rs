@@ -12,7 +12,7 @@ use keyturn_chain::Reference;
 use keyturn_crypto::Hash;
 
 pub use claim::Claim;
-pub use text::{KEPT_FOR_TERMS, ReferenceText, is_of_terms};
+pub use text::{KEPT_FOR_MESSAGES, KEPT_FOR_TERMS, ReferenceText, is_of_terms, require_ordinary};
 pub use transaction::{
     TransactionName, has_mark, has_shape_of_bic, is_of_transaction, normal_agent,
 };

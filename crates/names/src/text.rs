@@ -26,6 +26,8 @@ const SEPARATORS: [&str; 8] = [";", ";;", ";;;", ";;;;", ",", ",,", ",,,", ",,,,
 const OF_TERMS: &[u8; 6] = b"\xffterms";
 pub const KEPT_FOR_TERMS: &str =
     "a reference that begins with ff7465726d73 is kept for the settlement of terms";
+pub const KEPT_FOR_MESSAGES: &str = "a reference that begins with ff616e737772, ff726574726e or \
+                                     ff6e6f746573 is kept for answers, returns and recalls";
 
 /// A reference in text. 32 hex digits, or a UUID in any spelling, are those 16 bytes. Other ASCII
 /// text stands for the first 16 bytes of its SHA-256.
@@ -139,9 +141,10 @@ impl ReferenceText {
         reference.into()
     }
 
-    /// Parses a reference that is not [kept for terms](Self::kept_for_terms).
+    /// Parses a reference that is not [kept for terms](Self::kept_for_terms) or for messages.
     pub fn ordinary(given: &str) -> Result<Self, &'static str> {
-        Some(given.parse::<Self>()?).filter(|it| !is_of_terms(it.reference())).ok_or(KEPT_FOR_TERMS)
+        let text = given.parse::<Self>()?;
+        require_ordinary(text.reference()).map(|()| text)
     }
 
     /// Other references under which this payment may have been made. Release 0.1 hashed a UUID like
@@ -210,6 +213,15 @@ impl ReferenceText {
 /// Whether it is [kept for terms](ReferenceText::kept_for_terms).
 pub fn is_of_terms(reference: Reference) -> bool {
     reference.0.starts_with(OF_TERMS)
+}
+
+/// Fails if it is kept for terms or for messages.
+pub fn require_ordinary(reference: Reference) -> Result<(), &'static str> {
+    match reference {
+        _ if is_of_terms(reference) => Err(KEPT_FOR_TERMS),
+        _ if reference.is_reserved() => Err(KEPT_FOR_MESSAGES),
+        _ => Ok(()),
+    }
 }
 
 fn transaction_in(text: &str) -> Option<TransactionName<'_>> {

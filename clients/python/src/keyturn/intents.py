@@ -83,8 +83,8 @@ def require_fit(account: Account, intents: Sequence[Intent]) -> None:
         withdraws_terms = isinstance(intent.action, Cancel) and intent.reference.startswith(
             OF_TERMS
         )
-        if not (is_of_terms := settles_terms or withdraws_terms):
-            require_ordinary(intent.reference)
+        is_of_terms = settles_terms or withdraws_terms
+        require_ordinary(intent.reference, is_of_terms=is_of_terms)
         if account.dated and not isinstance(
             intent.action, Rekey | Claim | Issue | Redeem | Suspend
         ):

@@ -27,6 +27,8 @@ _COLUMN_ENDS = (b"", b"\n", b"\r\n", b"\r")
 _RARE_PADDINGS = ((b"", b"\r"), (b"", b"\t"), (b"\t", b""), (b" ", b" "), (b' "', b'"'))
 # How the references of a settlement of terms begin. Clients sign no other order under those.
 OF_TERMS = b"\xffterms"
+# Those of the ends of holds, of returns and of recalls, which gateways name.
+_OF_MESSAGES = (b"\xffanswr", b"\xffretrn", b"\xffnotes")
 
 
 def make_reference(name: str | bytes | UUID) -> bytes:
@@ -47,8 +49,14 @@ def kept_for_terms(text: str) -> bytes:
     return OF_TERMS + make_reference(text)[len(OF_TERMS) :]
 
 
-def require_ordinary(name: Name) -> None:
-    if make_reference(name).startswith(OF_TERMS):
+def require_ordinary(name: Name, *, is_of_terms: bool = False) -> None:
+    reference = make_reference(name)
+    if reference.startswith(_OF_MESSAGES):
+        start = reference[: len(OF_TERMS)].hex()
+        raise Invalid(
+            f"a reference that begins with {start} is kept for answers, returns and recalls"
+        )
+    if reference.startswith(OF_TERMS) and not is_of_terms:
         raise Invalid(
             f"a reference that begins with {OF_TERMS.hex()} is kept for the settlement of terms"
         )

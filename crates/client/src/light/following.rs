@@ -5,7 +5,7 @@ use std::time::Duration;
 use keyturn_api::FollowQuery;
 use keyturn_api::limits::FOLLOW_SILENCE;
 use keyturn_chain::{Height, Role, StatementPage};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout, timeout_at};
 
 use super::Light;
 use super::incoming::{Cursor, Incoming};
@@ -86,6 +86,23 @@ impl Light {
             sleep(self.block_time()).await;
         };
         let _ = timeout(MAX_UNPROVED, quiet).await;
+    }
+
+    /// Returns once any node says that there are entries after `cursor`. It asks one each `period`, in turn,
+    /// and verifies nothing. A stream's node can hide entries for ten seconds, and this tells of that sooner.
+    pub async fn await_word_of_entries(&self, cursor: Cursor, period: Duration) {
+        let nodes = &self.pool().nodes;
+        let mut ticks = interval_at(Instant::now() + period, period);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        for node in nodes.iter().cycle().skip(rand::random_range(0..nodes.len())) {
+            ticks.tick().await;
+            if let Ok(Ok(record)) = timeout(period, node.account(cursor.account)).await
+                && record.height >= cursor.next
+                && Some(record.proof.0.account.posting.entries_hash) != cursor.entries_hash
+            {
+                return;
+            }
+        }
     }
 
     async fn pages_after(&self, cursor: Cursor) -> Result<Pages> {

@@ -1,7 +1,7 @@
 //! Which payments an account's kind takes.
 
 use keyturn_chain::{Account, AccountKind, Action, Dispatch, Floor};
-use keyturn_names::{KEPT_FOR_TERMS, is_of_terms};
+use keyturn_names::{KEPT_FOR_MESSAGES, KEPT_FOR_TERMS, is_of_terms};
 
 use super::Payment;
 use crate::log::Sender;
@@ -66,6 +66,7 @@ fn require_fit(kind: AccountKind, payments: &[Payment]) -> Result<()> {
             {
                 Some("an order that ends a hold can have no memo")
             }
+            _ if reference.is_reserved() && !name.is_lasting() => Some(KEPT_FOR_MESSAGES),
             // It withdraws a drafted attempt.
             (None, _) if is_of_terms(*reference) && *action == Action::Cancel => None,
             _ if is_of_terms(*reference) && !settles_terms => Some(KEPT_FOR_TERMS),

@@ -9,8 +9,8 @@ use crate::{Error, Result};
 
 /// Any account's signatures fit in the other half.
 const DISPATCH_BYTES: usize = Transfer::MAX_BYTES / 2;
-/// More than a member takes beside its action, its details and its letter's plaintext.
-const MEMBER_BYTES: usize = 48;
+/// More than a deadline and the sealing of a letter add to a member.
+const MEMBER_BYTES: usize = 32;
 
 impl Payment {
     /// Orders whose members are `payments`, in bulks of up to `bulk_size`. They have no deadline and no letter.
@@ -128,8 +128,8 @@ impl Packing {
 fn fitting(payments: &[Payment]) -> usize {
     let (mut bytes, mut keys) = (0, Vec::new());
     let fits = |payment: &&Payment| {
-        let own = borsh::object_length(&(&payment.action, &payment.details));
-        bytes += MEMBER_BYTES + own.expect("it has an encoding");
+        let bare = Item::from(payment.order(AccountId::default(), Height::GENESIS));
+        bytes += MEMBER_BYTES + borsh::object_length(&bare).expect("it has an encoding");
         if let Some((receiver, letter)) = payment.addressee() {
             bytes += letter.plaintext.len();
             match keys.iter().find(|(other, _)| *other == receiver) {

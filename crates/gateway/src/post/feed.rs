@@ -16,6 +16,8 @@ use super::{Block, KEPT_ENTRIES, ROLES, pledge};
 const IDLE: Duration = Duration::from_secs(60);
 /// A stream that lacks a known block for this long, or for a block time, is raced by a read.
 const LEAST_LAG: Duration = Duration::from_millis(300);
+/// A quiet bank has no receipts that would show its stream to be stuck, so it asks a node this often.
+const QUIET_PERIOD: Duration = Duration::from_secs(1);
 const AFTER_FAILURE: Duration = Duration::from_millis(250);
 
 pub struct Feed {
@@ -178,9 +180,16 @@ impl Feed {
 
     /// The page after `cursor`, from any node, once the stream's node should have sent it.
     async fn overdue(&self, light: &Light, cursor: Cursor) -> Incoming {
-        drop(self.expected.subscribe().wait_for(|it| *it >= cursor.next).await);
+        let mut expected = self.expected.subscribe();
         loop {
+            let is_hearsay = tokio::select! {
+                _ = expected.wait_for(|it| *it >= cursor.next) => false,
+                () = light.await_word_of_entries(cursor, QUIET_PERIOD) => true,
+            };
             sleep(light.block_time().max(LEAST_LAG)).await;
+            if is_hearsay {
+                drop(light.tip().await);
+            }
             if let Ok(Some(page)) = light.entries_after(cursor, light.height(), ROLES).await {
                 return page;
             }

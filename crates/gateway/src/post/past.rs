@@ -1,5 +1,6 @@
 //! Finds what an id names, and the message whose hold an entry ends.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use keyturn_chain::{
@@ -168,19 +169,28 @@ impl Post {
         Ok(order.sender == receiver && order.pledge(0).is_some())
     }
 
-    /// Reads the statement backwards.
     async fn hold_before(&self, end: &Entry, since: Height) -> Result<Option<Entry>, Error> {
         let floor =
             since.max(end.height.back(Hold::max_blocks(self.light.genesis().window_blocks)));
-        let (mut above, mut span, mut most) = (end.height.next(), FIRST_SPAN, MOST_SPAN);
+        self.newest(floor..=end.height, |it| is_ended_by(it, end)).await
+    }
+
+    /// The last entry among committed `heights` that `is_wanted`. It reads the statement backwards.
+    pub async fn newest(
+        &self,
+        heights: RangeInclusive<Height>,
+        is_wanted: impl Fn(&Entry) -> bool,
+    ) -> Result<Option<Entry>, Error> {
+        let (floor, top) = heights.into_inner();
+        let (mut above, mut span, mut most) = (top.next(), FIRST_SPAN, MOST_SPAN);
         while above > floor {
             let from = floor.max(above.back(span));
-            match self.hold_between(end, from, above.back(1)).await {
+            match self.last_between(from, above.back(1), &is_wanted).await {
                 Ok(None) => (above, span) = (from, most.min(2 * span)),
-                // The hold may lie just above the blocks that are pruned.
+                // It may lie just above the blocks that are pruned.
                 Err(error) if error.is_pruned() && span > 1 => (span, most) = (span / 2, span / 2),
                 Err(error) if error.is_pruned() => {
-                    return self.entry_at(from, |it| is_ended_by(it, end)).await;
+                    return self.entry_at(from, is_wanted).await?.ok_or(error).map(Some);
                 }
                 found => return found,
             }
@@ -188,17 +198,16 @@ impl Post {
         Ok(None)
     }
 
-    async fn hold_between(
+    async fn last_between(
         &self,
-        end: &Entry,
         from: Height,
         to: Height,
+        is_wanted: impl Fn(&Entry) -> bool,
     ) -> Result<Option<Entry>, Error> {
         let (mut cursor, mut found) = (self.light.cursor(self.account, from), None);
         while let Some((blocks, next)) = self.page(cursor, to).await? {
-            found = found.or_else(|| {
-                blocks.iter().flat_map(|it| &*it.entries).find(|it| is_ended_by(it, end)).cloned()
-            });
+            let mut entries = blocks.iter().flat_map(|it| &*it.entries);
+            found = entries.rfind(|it| is_wanted(it)).cloned().or(found);
             cursor = next;
         }
         Ok(found)

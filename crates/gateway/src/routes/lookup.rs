@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use keyturn_api::BINARY;
-use keyturn_chain::{Height, Subject};
+use keyturn_api::{BINARY, OutcomeKind};
+use keyturn_chain::{AccountId, Entry, Height, Role, Subject};
 use keyturn_client::{Record, Search};
 use keyturn_payments::{Found, find};
 use keyturn_serve::extract::{Path, Query, typed};
@@ -13,7 +13,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use crate::refusal::{Answer, Refusal};
-use crate::wire::{ErrorBody, Name, PaymentAnswer, Time};
+use crate::wire::{ErrorBody, Name, PaymentAnswer, ReceivedAnswer, Time};
 use crate::{App, paths};
 
 #[derive(Debug, Deserialize, IntoParams)]
@@ -68,6 +68,57 @@ pub async fn receipt(
     Ok(typed(BINARY, app.read(prove).await?.to_bytes()))
 }
 
+/// The outcome of a payment or hold that `payer` has made to this account.
+#[utoipa::path(get, path = paths::RECEIVED, tag = "account", params(("payer" = String, Path), ("reference" = String, Path), Which), responses(
+    (status = OK, body = ReceivedAnswer),
+    (status = NOT_FOUND, body = ErrorBody, description = "The account has had none up to `unpaid_through`."),
+    (status = CONFLICT, body = ErrorBody, description = "It gives no `created`, and the payer has used the reference with one."),
+))]
+pub async fn received(
+    State(app): State<Arc<App>>,
+    Path((payer, Name(text))): Path<(AccountId, Name)>,
+    Query(which): Query<Which>,
+) -> Answer<Json<ReceivedAnswer>> {
+    let (created, since) = (which.created.map(|it| it.0), which.since.unwrap_or_default());
+    let (light, account) = (app.light(), app.teller().account());
+    let references = light.spellings(&text);
+    let is_wanted = |it: &Entry| {
+        matches!(it.role, Role::Receiver | Role::Creditor)
+            && it.counterparty == payer
+            && references.contains(&it.reference)
+            && created.is_none_or(|_| it.details.created == created)
+    };
+    let find = async {
+        let through = light.present().await?.height;
+        let floor = since.max(light.unreceived_below(account, &references).await);
+        Ok((app.post.newest(floor..=through, is_wanted).await?, through))
+    };
+    match app.read(find).await? {
+        (Some(entry), _) if entry.details.created != created => {
+            let cause = "its payment under this reference has a `created`, so give that";
+            Err(Refusal::new(409, "created_needed", cause))
+        }
+        (Some(entry), _) => Ok(Json(ReceivedAnswer {
+            outcome: OutcomeKind::split(entry.outcome).0,
+            height: entry.height,
+            id: entry.transfer,
+            time: app.times.of(light, Some(entry.height)).await,
+            from: payer,
+            reference: entry.reference,
+            amount: entry.amount,
+            details: (&entry.details).into(),
+        })),
+        (None, through) => {
+            let proved = format!(
+                "the statement proves that none came from height {since} through {through}. One that \
+                 is under way can still come"
+            );
+            Err(Refusal::new(404, "unpaid", proved)
+                .with(|body| body.unpaid_through = Some(through)))
+        }
+    }
+}
+
 async fn outcome(app: &App, Name(text): &Name, which: Which) -> Answer<(Record, Option<Subject>)> {
     let (created, since) = (which.created.map(|it| it.0), which.since.unwrap_or_default());
     let search = Search { since, ..app.gateway.search.clone() };
@@ -90,8 +141,7 @@ async fn outcome(app: &App, Name(text): &Name, which: Which) -> Answer<(Record, 
                  that is under way can still get one"
             );
             if light.has_received(account, (text.reference(), created), since).await? {
-                let other =
-                    "A payment to this account has the reference, and /v1/incoming lists that";
+                let other = "A payment to this account has the reference, and /v1/incoming/PAYER/REFERENCE gives that";
                 return Err(Refusal::new(404, "incoming", format_args!("{proved}. {other}"))
                     .with(|body| body.unsent_through = Some(through)));
             }

@@ -72,6 +72,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(terms::settle))
         .routes(routes!(account::account))
         .routes(routes!(incoming::incoming))
+        .routes(routes!(lookup::received))
         .routes(routes!(iso20022::transfer))
         .routes(routes!(iso20022::inbox::inbox))
         .routes(routes!(iso20022::disclosure::received))
@@ -151,9 +152,11 @@ impl App {
 /// A caller would take a 404 for a payment as "unpaid".
 async fn unknown_route(uri: Uri) -> Refusal {
     match uri.path() {
-        path if path.starts_with(paths::PAYMENTS) => Refusal::malformed(format_args!(
-            "{path} names no reference; write a slash in a reference as %2F"
-        )),
+        path if [paths::PAYMENTS, paths::INCOMING].iter().any(|it| path.starts_with(it)) => {
+            Refusal::malformed(format_args!(
+                "{path} names no reference; write a slash in a reference as %2F"
+            ))
+        }
         path => Refusal::new(404, "not_found", format_args!("/openapi.json lists no route {path}")),
     }
 }

@@ -9,6 +9,29 @@ use keyturn_client::{HoldState, Record};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// What has become of another account's payment to this one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReceivedAnswer {
+    /// Only `settled` has moved money, and only `held` can still change.
+    pub outcome: OutcomeKind,
+    /// The block that gave it this outcome.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// That of the transfer which gave it this outcome.
+    #[schema(value_type = String)]
+    pub id: TransferId,
+    /// That block's time in milliseconds since 1970, if a node still proves that.
+    pub time: Option<u64>,
+    #[schema(value_type = String)]
+    pub from: AccountId,
+    #[schema(value_type = String)]
+    pub reference: Reference,
+    #[schema(value_type = String)]
+    pub amount: Amount,
+    #[serde(flatten)]
+    pub details: DetailsRecord,
+}
+
 /// The final outcome of a payment.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct PaymentAnswer {

@@ -99,6 +99,37 @@ fn each_transaction_is_delivered_alone_with_all_that_it_says() {
 }
 
 #[test]
+fn a_transaction_that_fails_its_schema_is_neither_sent_nor_believed() {
+    let bank = Bank::usual().sealing(None);
+    let honest = bank.only(TRANSFER);
+    let sealed = Plaintext::unpack(&honest.delivery.unwrap().plaintext).unwrap();
+    for (old, new, cause) in [
+        ("SLEV", "FREE", "CdtTrfTxInf/ChrgBr must be DEBT or"),
+        ("<Nm>Ann Lee</Nm>", "<Nm>Ann</Nm><Nm>Lee</Nm>", "Dbtr may not have Nm there"),
+        ("<ChrgBr>SLEV</ChrgBr>", "", "needs ChrgBr before Dbtr"),
+        ("Ann Lee", &"A".repeat(141), "Dbtr/Nm must have 1 to 140"),
+        ("2027-01-04T09:00:00Z", "2027-02-30T09:00:00Z", "CreDtTm must be like"),
+    ] {
+        let refusal = bank.plan(&edited(old, new)).unwrap_err().to_string();
+        assert!(refusal.contains(cause), "{refusal}");
+        let forged = Plaintext { document: sealed.document.replace(old, new), ..sealed.clone() };
+        let problem = bank.check(&forged, honest.reference, &honest.action).unwrap_err();
+        assert!(problem.to_string().contains(cause), "{problem}");
+    }
+    let unknown = repayment(HEADER, "<Note/>");
+    assert!(Return::parse(unknown.as_bytes()).unwrap_err().to_string().contains("have Note"));
+}
+
+#[test]
+fn another_version_is_delivered_as_the_one_whose_schema_is_known() {
+    let bank = Bank::usual().sealing(None);
+    let older = edited("001.08", "001.02").replace("BICFI", "BIC").replace(">12.50<", "> 12.50\n<");
+    for other in [older, edited("001.08", "001.13")] {
+        assert_eq!(bank.delivered(&other), bank.delivered(TRANSFER));
+    }
+}
+
+#[test]
 fn only_an_instant_payments_deadline_counts_from_its_acceptance() {
     let (bank, now) = (Bank::usual().sealing(None), 1_799_096_400_000);
     let instant = |time| {
@@ -121,8 +152,11 @@ fn a_plaintext_unpacks_only_within_its_bound() {
     assert_eq!(Plaintext::unpack(&longest.pack().unwrap()), Ok(longest));
     plaintext(MAX_DOCUMENT_BYTES + 1).pack().unwrap_err();
     let (mut bomb, mut deflate) = ([0; 1024], zlib_rs::Deflate::new(6, false, 15));
-    let status =
-        deflate.compress(&vec![b'a'; MAX_DOCUMENT_BYTES + 1], &mut bomb, zlib_rs::DeflateFlush::Finish);
+    let status = deflate.compress(
+        &vec![b'a'; MAX_DOCUMENT_BYTES + 1],
+        &mut bomb,
+        zlib_rs::DeflateFlush::Finish,
+    );
     assert_eq!(status, Ok(zlib_rs::Status::StreamEnd));
     let sealed = |packing: u8, bytes: &[u8]| encode(&([1u8; 32], "pacs.008", packing, bytes));
     for wrong in [sealed(1, &bomb), sealed(2, b"a"), sealed(0, &[0xff]), vec![0xff; 64]] {
@@ -197,6 +231,42 @@ fn recall(case: &str) -> Telling {
     );
     Telling::parse(document("camt.056.001.08", "FIToFIPmtCxlReq", &inner).as_bytes(), Kind::Recall)
         .unwrap()
+        .remove(0)
+}
+
+#[test]
+fn each_transaction_of_a_recall_is_the_message_that_it_would_be_alone() {
+    let (bank, agent) =
+        (Bank::usual(), "<Agt><FinInstnId><BICFI>BBBBFRPP</BICFI></FinInstnId></Agt>");
+    let read = |rest: &str| {
+        let inner = format!(
+            "<Assgnmt><Id>K</Id><Assgnr>{agent}</Assgnr><Assgne>{agent}</Assgne><CreDtTm>2027-01-04T09:00:00Z</CreDtTm></Assgnmt>{rest}"
+        );
+        let text = document("camt.056.001.08", "FIToFIPmtCxlReq", &inner);
+        let order = |it: Telling| {
+            (it.reference(account(1)), it.order(account(0), account(1), &bank.secret))
+        };
+        Telling::parse(text.as_bytes(), Kind::Recall)
+            .map(|all| Vec::from_iter(all.into_iter().map(order)))
+    };
+    let own = ["<CxlId>C</CxlId>", "<OrgnlTxId>1</OrgnlTxId>", "<OrgnlTxId>2</OrgnlTxId>"];
+    let [one, two, three] = own.map(|it| format!("<TxInf>{it}</TxInf>"));
+    let count = |count| format!("<CtrlData><NbOfTxs>{count}</NbOfTxs></CtrlData>");
+    let groups = format!("<Undrlyg>{one}{two}</Undrlyg><Undrlyg>{three}</Undrlyg>");
+    let all = read(&(count(3) + &groups)).unwrap();
+    assert_eq!(all.len(), 3);
+    for ((reference, (action, plaintext)), own) in all.iter().zip([&one, &two, &three]) {
+        let alone = read(&format!("{}<Undrlyg>{own}</Undrlyg>", count(1))).unwrap().remove(0);
+        assert_eq!((reference, action), (&alone.0, &alone.1.0));
+        bank.check(plaintext, *reference, action).unwrap();
+    }
+    for (wrong, cause) in [
+        (count(2) + &groups, "should be 3"),
+        (format!("<Undrlyg>{two}{two}</Undrlyg>"), "same ids"),
+        (groups.clone() + "<Undrlyg/>", "needs a TxInf"),
+    ] {
+        assert!(read(&wrong).unwrap_err().to_string().contains(cause), "{wrong}");
+    }
 }
 
 /// Orders keep their commitments for ever, so the specification gives these two contents.
@@ -250,6 +320,9 @@ fn every_delivered_document_is_valid() {
             &Bank::new(currency, &[]).sealing(Some(agent)).delivered(&text.unwrap())[0],
         );
     }
+    let later = std::fs::read_to_string(public("samples/pacs.008.001.13-sepa.xml")).unwrap();
+    let delivered = Bank::new("EUR", &[]).sealing(Some("BNPAFRPP")).delivered(&later);
+    assert_valid("pacs.008.001.08", &delivered[0]);
     let it = returned(&bank, &repayment(HEADER, ""), 1);
     assert_valid(
         "pacs.004.001.09",

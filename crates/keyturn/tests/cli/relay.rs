@@ -33,6 +33,8 @@ pub enum Fault {
     Begin(Vec<u8>),
     /// Its answer keeps coming, and never ends.
     Drip,
+    /// Its stream of pages has only signs of life.
+    Idle,
     /// The answer comes steadily, at 128 KB a second.
     Thin,
     Refuse(ErrorCode),
@@ -214,12 +216,14 @@ async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest
             Body::from_stream(futures_util::stream::pending::<Result<Bytes, Infallible>>())
                 .into_response()
         }
-        Some(Fault::Drip) => {
-            let drip = async |()| {
+        Some(fault @ (Fault::Drip | Fault::Idle)) => {
+            let drip = async |bytes: Bytes| {
                 tokio::time::sleep(std::time::Duration::from_millis(250)).await;
-                Some((Ok::<_, Infallible>(Bytes::from(vec![0; 32 << 10])), ()))
+                Some((Ok::<_, Infallible>(bytes.clone()), bytes))
             };
-            Body::from_stream(futures_util::stream::unfold((), drip)).into_response()
+            let bytes =
+                if matches!(fault, Fault::Idle) { vec![1, 0, 0, 0, 0] } else { vec![0; 32 << 10] };
+            Body::from_stream(futures_util::stream::unfold(bytes.into(), drip)).into_response()
         }
         Some(Fault::Refuse(code)) => refusal(code),
         Some(Fault::Edit(edit)) => {

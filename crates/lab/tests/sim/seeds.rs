@@ -11,7 +11,10 @@ fn a_thousand_seeds_keep_every_promise() {
     // Runs that end early or do little would pass without showing anything.
     assert!(summary.beyond_fault_bound + summary.without_honest_quorum < 30, "{summary}");
     assert!(summary.handovers > 2 * summary.runs && summary.with_real_schemes > 0, "{summary}");
-    assert!(summary.with_forger > 400 && (850..900).contains(&summary.in_newest_version), "{summary}");
+    assert!(
+        summary.with_forger > 400 && (850..900).contains(&summary.in_newest_version),
+        "{summary}"
+    );
     assert!(summary.through_five_eras > 50, "{summary}");
     let met = summary.version_4;
     assert!(met.policies > 1000, "{summary}");

@@ -191,7 +191,11 @@ mod tests {
     fn the_oldest_calls_get_their_answers_first() {
         let mut calls = Calls::default();
         let mut answers = Vec::from_iter((0..100).map(|it| calls.add(job(it, 1)).unwrap()));
-        calls.take(Queue::Plain, 100).iter().rev().for_each(|it| calls.answer(&it.payment, Err(Error::TooOld)));
+        calls
+            .take(Queue::Plain, 100)
+            .iter()
+            .rev()
+            .for_each(|it| calls.answer(&it.payment, Err(Error::TooOld)));
         calls.take_answers().into_iter().for_each(|(reply, paid)| drop(reply.send(paid)));
         assert_eq!(answers.iter_mut().position(|it| it.try_recv().is_err()), Some(ANSWERS_A_ROUND));
         assert_eq!(calls.counts.waiting, 100 - ANSWERS_A_ROUND);
@@ -203,7 +207,8 @@ mod tests {
         let add = |reference| calls.add(job(reference, 1)).unwrap();
         let mut answers = Vec::from_iter((0..MAX_CALLS as u128).map(add));
         assert_eq!(calls.add(job(0, 1)).unwrap_err(), Error::Busy);
-        let under_way = Vec::from_iter(calls.take(Queue::Plain, 3).iter().map(|it| it.payment.reference()));
+        let under_way =
+            Vec::from_iter(calls.take(Queue::Plain, 3).iter().map(|it| it.payment.reference()));
         answers.truncate(1);
         assert!(!calls.abandon(&under_way) && calls.take(Queue::Plain, 9).is_empty());
         assert_eq!(calls.counts.waiting, 1);

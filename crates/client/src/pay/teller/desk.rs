@@ -175,7 +175,9 @@ impl Desk {
         let due = |queue| match self.calls.lock().queued(queue) {
             0 => None,
             Order::MAX_MEMBERS.. => Some((self.start, queue)),
-            _ => Some((self.start + self.pace.lock().next(queue, self.light().block_time()), queue)),
+            _ => {
+                Some((self.start + self.pace.lock().next(queue, self.light().block_time()), queue))
+            }
         };
         Queue::ALL.into_iter().filter_map(due).min_by_key(|it| it.0)
     }

@@ -145,7 +145,8 @@ mod tests {
                 for (left, block) in answers.extract_if(.., is_due) {
                     pace.note_block(Duration::from_millis(left), Height(block));
                 }
-                if pace.next(Queue::Plain, Duration::from_millis(500)) <= Duration::from_millis(now) {
+                if pace.next(Queue::Plain, Duration::from_millis(500)) <= Duration::from_millis(now)
+                {
                     pace.note_leaving(Queue::Plain, Duration::from_millis(now));
                     bulks += 1;
                     let arrives = now + if bulks % 3 == 0 { slowness } else { 0 };

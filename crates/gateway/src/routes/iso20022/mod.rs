@@ -79,7 +79,7 @@ enum Other {
     Answers(Vec<keyturn_iso20022::Answer>),
     Returns(Vec<Return>),
     Enquiries(Vec<Original>),
-    Telling(Box<Telling>),
+    Tellings(Vec<Telling>),
 }
 
 impl Parsed {
@@ -96,7 +96,7 @@ impl Parsed {
             Some(Kind::Report) => counted(keyturn_iso20022::Answer::parse(bytes)?, Other::Answers),
             Some(Kind::Return) => counted(Return::parse(bytes)?, Other::Returns),
             Some(Kind::Enquiry) => counted(keyturn_iso20022::enquiries(bytes)?, Other::Enquiries),
-            Some(kind) => (1, Self::Other(Other::Telling(Telling::parse(bytes, kind)?.into()))),
+            Some(kind) => counted(Telling::parse(bytes, kind)?, Other::Tellings),
         })
     }
 }
@@ -202,7 +202,7 @@ impl App {
             Other::Answers(answers) => self.end_transfers(answers, reader, came).await,
             Other::Returns(returns) => self.make_returns(returns, reader).await,
             Other::Enquiries(asked) => self.enquire(asked, reader).await,
-            Other::Telling(telling) => self.tell(telling, reader).await,
+            Other::Tellings(tellings) => self.tell_all(tellings, reader).await,
         }
     }
 

@@ -1,6 +1,6 @@
 //! Returns, and the messages that move no money.
 
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use keyturn_chain::{
     AccountId, Action, Details, Order, Outcome, Pledge, Reference, Role, TransferId,
 };
@@ -121,26 +121,40 @@ impl App {
         Err(Refusal::new(409, "conflict", format_args!("{most} returns of it have been rejected")))
     }
 
-    /// Delivers a recall or its answer, unless any account of its assignee has had it.
-    pub(super) async fn tell(&self, telling: &Telling, reader: &Reader) -> Answer<String> {
-        let (account, directory) = (self.teller().account(), &reader.known.roll.directory);
-        let (present, mut others) = (telling.receiver(directory), telling.receivers(directory));
+    /// Delivers each transaction of a recall or of its answer, unless any account of its assignee has had it.
+    pub(super) async fn tell_all(&self, tellings: &[Telling], reader: &Reader) -> Answer<String> {
+        let directory = &reader.known.roll.directory;
+        // They have one assignee.
+        let (present, mut others) =
+            (tellings[0].receiver(directory), tellings[0].receivers(directory));
         others.retain(|it| present.as_ref() != Ok(it));
-        let logged = self.logged(others.iter().map(|&it| telling.reference(it)).collect()).await?;
-        let earlier =
-            others.iter().find_map(|&it| Some((it, *logged.get(&telling.reference(it))?)));
-        let receiver = earlier.map_or(present, |it| Ok(it.0)).map_err(Refusal::malformed)?;
-        let (reference, (action, plaintext)) =
-            (telling.reference(receiver), telling.order(account, receiver, &reader.keys.secret));
-        let first = match earlier {
-            Some((_, first)) => first,
-            None => self.deliver(reference, &action, &plaintext, reader).await?,
+        let references =
+            tellings.iter().flat_map(|it| others.iter().map(|&other| it.reference(other)));
+        let logged = self.logged(references.collect()).await?;
+        let tell = async |telling: &Telling| {
+            let earlier =
+                others.iter().find_map(|&it| Some((it, *logged.get(&telling.reference(it))?)));
+            let receiver =
+                earlier.map_or(present.clone(), |it| Ok(it.0)).map_err(Refusal::malformed)?;
+            let (account, reference) = (self.teller().account(), telling.reference(receiver));
+            let (action, plaintext) = telling.order(account, receiver, &reader.keys.secret);
+            let first = match earlier {
+                Some((_, first)) => first,
+                None => self.deliver(reference, &action, &plaintext, reader).await?,
+            };
+            match self.is_own(first.id, reference, &action, &Details::NONE) {
+                true => Ok((reference, final_status(first))),
+                false => Err(taken(&first, reference, "has delivered another message with its id")),
+            }
         };
-        if !self.is_own(first.id, reference, &action, &Details::NONE) {
-            return Err(taken(&first, reference, "has delivered another message with its id"));
-        }
-        let (message, ids, status) = (telling.message(), telling.ids.clone(), &final_status(first));
-        Ok(super::report([Reported { message, ids, reference: Some(reference), status }]))
+        let told =
+            join_all(tellings.iter().map(tell)).await.into_iter().collect::<Answer<Vec<_>>>()?;
+        Ok(super::report(tellings.iter().zip(&told).map(|(it, (reference, status))| Reported {
+            message: it.message(),
+            ids: it.ids.clone(),
+            reference: Some(*reference),
+            status,
+        })))
     }
 
     /// The first outcome of `reference`, which is that of `message` unless it has had one.

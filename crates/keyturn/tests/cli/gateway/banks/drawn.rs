@@ -217,13 +217,11 @@ impl Run {
                 }
                 Lie => drop(self.flags[0].fetch_not(Relaxed)),
                 Prune => drop(self.flags[1].fetch_not(Relaxed)),
-                Forge => drop(forge(
-                    sandbox,
-                    &self.net,
-                    BANKS,
-                    random.random_range(0..FORGERIES.len()),
-                    forged,
-                )),
+                Forge => {
+                    let invalid = FORGERIES.len() - 1;
+                    forge(sandbox, &self.net, BANKS, random.random_range(0..invalid), forged);
+                    forge(sandbox, &self.net, BANKS, invalid, forged + 100);
+                }
             }
             self.go_on();
         }

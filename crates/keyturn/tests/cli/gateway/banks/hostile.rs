@@ -17,7 +17,7 @@ use crate::relay::{Fault, Relay};
 use crate::support::{ask, height};
 
 /// The problem that each kind of forgery has.
-pub const FORGERIES: [&str; 9] = [
+pub const FORGERIES: [&str; 10] = [
     "amount or currency",
     "amount or currency",
     "reference",
@@ -27,6 +27,7 @@ pub const FORGERIES: [&str; 9] = [
     "malformed",
     "does not unpack",
     "a memo",
+    "no valid pacs.008",
 ];
 
 /// Has the wallet `from` send `to` one of [`FORGERIES`], whose UETR ends in `number`.
@@ -43,6 +44,7 @@ pub fn forge(
         1 => document = document.replace("EUR", "USD"),
         2 => document = transfer(9999),
         3 => document = document.replace("BANKDE01", "BANKDE00"),
+        9 => document = document.replace("SLEV", "FREE"),
         _ => {}
     }
     let plaintext = Plaintext { salt: Salt([7; 32]), kind: "pacs.008".to_owned(), document };
@@ -120,6 +122,16 @@ fn a_message_that_no_node_gives_stops_the_inbox_until_it_is_skipped() {
         assert!(skipped["problem"].as_str().unwrap().contains("skipped"));
         query = format!("cursor={}", deceived.cursor.lock());
     }
+}
+
+/// The stream would be believed for ten seconds.
+#[test]
+fn a_stream_that_hides_a_quiet_banks_transfers_lets_none_expire() {
+    let town = Town::new();
+    let idle = Relay::new(api(&town.net, 0), "/follow", Fault::Idle);
+    let alder = town.gateway(0, "--answer-within 8");
+    let birch = town.gateway(1, &format!("--node {}", idle.url)).caught_up();
+    assert_eq!([1, 2].map(|it| alder.transfer(&transfer(it), &birch, ACCEPT).1), ["ACSC"; 2]);
 }
 
 /// A node that has pruned an account's last entry gives no statement of its next block.

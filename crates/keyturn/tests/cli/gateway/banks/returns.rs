@@ -116,6 +116,105 @@ fn a_recall_and_its_answer_are_delivered_once() {
 }
 
 #[test]
+fn each_transaction_of_a_recall_is_delivered_and_an_invalid_one_sends_none() {
+    let town = Town::new();
+    let [alder, birch] = town.both();
+    let with = |more: &str| {
+        recall("K-1", "BANKDE01", 1)
+            .replace("</Undrlyg>", &format!("<TxInf>{more}</TxInf></Undrlyg>"))
+    };
+    refused(400, "malformed", alder.post(&with("<Note/>")));
+    assert_eq!(birch.page("").len(), 1, "it has only its opening");
+    assert_eq!(alder.send(&with(&uetr(2))), "ACTC ACTC");
+    assert_eq!(alder.send(&recall("K-2", "BANKDE01", 1)), "ACTC");
+    let mut quoted = birch.receive::<2>().map(|it| texts(&it["xml"], &["OrgnlUETR"]));
+    quoted.sort();
+    assert_eq!(quoted.map(|it| format!("<OrgnlUETR>{it}</OrgnlUETR>")), [1, 2].map(uetr));
+    assert_eq!(birch.page("").len(), 3);
+}
+
+#[test]
+fn a_dated_payment_is_looked_up_and_returned_once() {
+    let town = Town::new();
+    let (sandbox, birch) = (&town.sandbox, town.gateway(1, "").caught_up());
+    sandbox.ok("account new shop");
+    sandbox.ok("account open shop --from test:0 --amount 900 --dated");
+    sandbox.ok("member key --from shop");
+    let shop = Gateway::start(sandbox, "--from shop");
+    let shop = Bank { gateway: shop, cursor: Mutex::default() }.caught_up();
+    let created = keyturn_chain::format_time(keyturn_payments::period::now_ms());
+    sandbox.ok(&format!(
+        "transfer --from shop --to net/bank1 --amount 500 --reference A --created {created}"
+    ));
+    let path = format!("/v1/incoming/{}/A", town.id("shop"));
+    refused(409, "created_needed", birch.gateway.get(&path));
+    assert_eq!(birch.gateway.read(&format!("{path}?created={created}"))["amount"], "500");
+    refused(404, "unpaid", birch.gateway.get(&format!("{path}?created=2027-01-01T00:00:00Z")));
+
+    let paid = about(&birch.receive::<1>()[0]["id"]);
+    assert_eq!([0; 2].map(|_| birch.send(&repayment("R-1", &paid, "4", ""))), ["ACSC"; 2]);
+    refused(409, "conflict", birch.post(&repayment("R-2", &paid, "1", "")));
+    let [returned] = shop.receive();
+    assert_eq!((texts(&returned["xml"], &["OrgnlCreDtTm"]), town.paid()), (created, 100));
+}
+
+#[test]
+fn a_bank_looks_up_what_each_payer_has_sent_under_one_reference() {
+    let town = Town::new();
+    let [alder, birch] = town.both();
+    let look_up = |payer: &str, number: u32| {
+        birch
+            .gateway
+            .get(&format!("/v1/incoming/{}/3f2b8c1e-7a45-4d09-9b6e-{number:012}", town.id(payer)))
+    };
+    alder.transfer(&transfer(1), &birch, DECLINE);
+    std::thread::scope(|scope| {
+        scope.spawn(|| alder.send(&transfer(2)));
+        let [message] = birch.receive();
+        assert_eq!(ok(look_up("net/bank0", 2))["outcome"], "held");
+        birch.send(&answer(&message["id"], ACCEPT));
+    });
+    town.sandbox.ok("transfer --from test:3 --to net/bank1 --amount 7 --reference 3f2b8c1e7a454d099b6e000000000001");
+    for (payer, number, outcome, amount) in [
+        ("net/bank0", 1, "declined", "1250"),
+        ("net/bank0", 2, "settled", "1250"),
+        ("test:3", 1, "settled", "7"),
+    ] {
+        let answer = ok(look_up(payer, number));
+        assert_eq!([&answer["outcome"], &answer["amount"]], [outcome, amount]);
+    }
+    refused(404, "unpaid", look_up("test:3", 2));
+    refused(400, "malformed", birch.gateway.get("/v1/incoming/nobody/A"));
+}
+
+#[test]
+fn no_payment_takes_the_reference_of_a_return_or_a_recall() {
+    let town = Town::new();
+    let (alder, to) = (town.gateway(0, ""), town.id("test:1"));
+    for prefix in ["ff616e737772", "ff726574726e", "ff6e6f746573"] {
+        let reference = format!("{prefix:0<32}");
+        let payment = serde_json::json!({"reference": reference, "to": to, "amount": "1"});
+        let request = alder.gateway.request(Method::POST, "/v1/payments").body(payment.to_string());
+        let (status, refusal) = send(request);
+        assert!(status == 400 && refusal.to_string().contains("is kept for"), "{refusal}");
+        fs::write(
+            town.sandbox.path("file.csv"),
+            format!("reference,to,amount\n{reference},{to},1\n"),
+        )
+        .unwrap();
+        for command in [
+            format!("transfer --to {to} --amount 1 --reference {reference}"),
+            "pay file.csv".into(),
+        ] {
+            let done =
+                town.sandbox.keyturn(&format!("{command} --from net/bank0")).output().unwrap();
+            let said = String::from_utf8([done.stdout, done.stderr].concat()).unwrap();
+            assert!(!done.status.success() && said.contains("is kept for"), "{said}");
+        }
+    }
+}
+
+#[test]
 fn either_bank_proves_a_message_and_neither_can_change_it() {
     let town = Town::new();
     let ([alder, birch], sandbox) = (town.both(), &town.sandbox);
