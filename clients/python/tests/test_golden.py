@@ -23,8 +23,10 @@ from keyturn import (
 )
 from keyturn.accounts import AccountProof, StatementPage
 from keyturn.blocks import Evidence, Handover
+from keyturn.envelopes import EnvelopeProof
 from keyturn.history import HeaderRun
 from keyturn.log import LogProof
+from keyturn.register import RegisterProof
 
 CHAINS = Path(__file__).parents[3] / "golden" / "chains"
 CASES = [
@@ -38,6 +40,18 @@ CASES = [
 class AccountFile:
     header: Header
     proof: AccountProof
+
+
+@dataclass(frozen=True)
+class EnvelopeFile:
+    header: Header
+    proof: EnvelopeProof
+
+
+@dataclass(frozen=True)
+class RegisterFile:
+    header: Header
+    proof: RegisterProof
 
 
 @dataclass(frozen=True)
@@ -95,6 +109,13 @@ def verify(folder: Path, case: dict) -> dict:
             return {
                 "fate": decode(LogFile, data).fate_of(decode(Order, bytes.fromhex(case["order"])))
             }
+        case "envelope":
+            file = decode(EnvelopeFile, data)
+            file.proof.check(file.header)
+        case "register":
+            file = decode(RegisterFile, data)
+            file.proof.check(file.header, 0)
+            return {"members": {name: it.hex() for name, it in file.proof.register.members.items()}}
         case kind:
             assert kind == "genesis"
     return {}

@@ -21,19 +21,21 @@ class Recorder:
     def __init__(self, binary: str, scratch: Path, folder: Folder) -> None:
         self.binary, self.scratch, self.folder = binary, scratch, folder
         self.url = ""
+        self.headers: dict[str, str] = {}
+        self.environment = {"KEYTURN_NETWORK": "net/network.json", "XDG_STATE_HOME": str(scratch)}
 
     def run(self, command: str) -> Any:
         done = subprocess.run(
             [self.binary, "--json", *command.split()],
             cwd=self.scratch,
-            env={"KEYTURN_NETWORK": "net/network.json", "XDG_STATE_HOME": str(self.scratch)},
+            env=self.environment,
             stdout=subprocess.PIPE,
             check=True,
         )
         return json.loads(done.stdout)
 
     def get(self, path: str) -> httpx.Response:
-        return httpx.get(self.url + path, trust_env=False).raise_for_status()
+        return httpx.get(self.url + path, headers=self.headers, trust_env=False).raise_for_status()
 
     def proof(self, name: str, command: str, **given: object) -> Any:
         """Runs a command whose last option names the proof file to write."""
@@ -97,11 +99,13 @@ class Recorder:
         runs = self.get(f"/v1/archive/runs?from=0&to={starts[-1] // 20}").content
         self.folder.case("all-eras", "history", runs, handovers=known)
 
-    def record_account(self, name: str, account: str) -> None:
+    def record_account(self, name: str, account: str, limit: int = 3) -> None:
         state = self.get(f"/v1/accounts/{account}").json()
         data = bytes.fromhex(state["header"] + state["proof"])
         self.folder.case(name, "account", data, account=account, balance=int(state["balance"]))
-        page = self.get(f"/v1/accounts/{account}/statement?to={state['height']}&limit=3").json()
+        page = self.get(
+            f"/v1/accounts/{account}/statement?to={state['height']}&limit={limit}"
+        ).json()
         given = {
             "account": account,
             "from": 0,

@@ -1,12 +1,14 @@
 //! The golden chains get their manifests' verdicts. The Python verifier reads the same files.
 
+use std::collections::BTreeMap;
 use std::error::Error;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use keyturn_chain::{
-    AccountId, AccountProof, Evidence, Fate, Genesis, Handover, Header, HeaderRun, Height, History,
-    LogProof, Outcome, ProofFile, Schedule, StatementPage, Trust, decode,
+    AccountId, AccountProof, EnvelopeProof, Evidence, Fate, Genesis, Handover, Header, HeaderRun,
+    Height, History, LogProof, Outcome, ProofFile, RegisterProof, Schedule, StatementPage, Trust,
+    decode,
 };
 use serde::Deserialize;
 
@@ -41,9 +43,11 @@ enum Kind {
     Account { account: AccountId },
     Page { account: AccountId, from: Height, to: Height },
     Logged { order: String },
+    Envelope,
+    Register,
 }
 
-/// What a valid account proof, page or log proof proves.
+/// What a valid account proof, page, log proof or register proves.
 #[derive(Debug, Default, PartialEq, Deserialize)]
 struct Figures {
     balance: Option<u64>,
@@ -52,6 +56,7 @@ struct Figures {
     closing: Option<u64>,
     entries: Option<usize>,
     fate: Option<String>,
+    members: Option<BTreeMap<String, AccountId>>,
 }
 
 struct Folder(PathBuf);
@@ -95,6 +100,17 @@ impl Folder {
                 figures.opening = Some(proved.opening_balance.0);
                 figures.closing = Some(proved.closing_balance.0);
                 figures.entries = Some(proved.entries.len());
+            }
+            Kind::Envelope => {
+                let (header, proof): (Header, EnvelopeProof) = decode(&data)?;
+                proof.check(&header)?;
+            }
+            Kind::Register => {
+                let (header, proof): (Header, RegisterProof) = decode(&data)?;
+                proof.check(&header)?;
+                let listed = proof.register.listings().filter(|it| it.is_current);
+                figures.members =
+                    Some(listed.map(|it| (it.agent.to_string(), it.account)).collect());
             }
             Kind::Logged { order } => {
                 let order = decode(&hex::decode(order).unwrap()).unwrap();
@@ -158,4 +174,5 @@ fn cases_recorded_from_a_network_get_their_verdicts() {
     check_folder("recorded-4");
     check_folder("recorded-hash-based");
     check_folder("recorded-6");
+    check_folder("recorded-7");
 }

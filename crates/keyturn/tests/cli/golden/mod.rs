@@ -10,6 +10,7 @@ mod release_0_4;
 mod version_4;
 mod version_5;
 mod version_6;
+mod version_7;
 
 use std::collections::BTreeMap;
 use std::fs::{self, Permissions};
