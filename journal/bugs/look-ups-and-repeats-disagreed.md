@@ -14,7 +14,7 @@
 **Costs.** The repeat of a hold with another duration now gets the first hold. Nodes of earlier releases do not say what an account takes, so a file with over 128 receivers is not checked for that there.
 
 **Left.** Once a hold's blocks are pruned, nothing proves how it ended. The log has the acceptance only under the receiver's own random reference, and has no expiry at all.
-A derived reference for acceptances would not do. The log is read by sender and reference, which a hold's id does not give, and a missing entry could mean an expiry, a liar or an earlier release. The chain would have to log each end, which takes a new protocol version.
+A derived reference for acceptances would not do. The log is read by sender and reference, which a hold's id does not give, and a missing entry could mean an expiry, a liar or an earlier release. [Version 7](../version-7.md#the-logged-end) logs each lasting hold's end under its pledge, which a gateway has when it gets a repeat. An id still does not give that.
 
 **Tests.** Those of `crates/keyturn/tests/cli/wallets/agreement.rs`, and `a_pruned_payment_from_before_the_raise_is_looked_up_and_fails_no_other_callers`.
 

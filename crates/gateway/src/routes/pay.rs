@@ -7,7 +7,7 @@ use std::time::Instant;
 use axum::Json;
 use axum::extract::State;
 use keyturn_api::limits::COMMIT_TIMEOUT;
-use keyturn_chain::{Action, Floor, Reference};
+use keyturn_chain::{Action, Floor, Height, Hold, Reference};
 use keyturn_client::{Error, Light, Paid, PayOptions, Payment, Record};
 use keyturn_names::Claim;
 use keyturn_payments::period::now_ms;
@@ -87,14 +87,35 @@ impl App {
         let (paid, start) = tokio::try_join!(self.pay(payment), start)?;
         let (record, earlier) = match paid {
             Paid::Now(record) if start.is_none_or(|start| record.height <= start) => {
-                (self.as_of(start, record).await?, false)
+                (self.own_as_of(start, payment, record).await?, false)
             }
             Paid::Now(record) => (record, false),
-            Paid::Before(record) => (self.as_of(start, record).await?, true),
+            Paid::Before(record) => (self.own_as_of(start, payment, record).await?, true),
             Paid::Conflict(other) => return Err(self.taken(other, payment.reference()).await),
             Paid::Refused(error) => return Err(self.refusal(error)),
         };
         Ok(Json(self.describe(payment, &record, earlier).await))
+    }
+
+    /// As [`Self::as_of`], for the outcome of `payment`. The log has a hold's end when no node has its blocks.
+    async fn own_as_of(
+        &self,
+        start: Option<Height>,
+        payment: &Payment,
+        record: Record,
+    ) -> Answer<Record> {
+        let refusal = match self.as_of(start, record).await {
+            Err(refusal) if refusal.is_passing() => refusal,
+            known => return known,
+        };
+        let order = payment.order(self.teller().account(), record.id.last_valid());
+        let pledge = Hold::of(&order, record.height, 0).map(|it| it.pledge);
+        match pledge.filter(|it| it.details.created.is_none()) {
+            Some(pledge) if let Ok(Some(end)) = self.post.end_so_far(&pledge).await => {
+                Ok(Record { outcome: end.outcome, ..record })
+            }
+            _ => Err(refusal),
+        }
     }
 
     pub(super) async fn describe(

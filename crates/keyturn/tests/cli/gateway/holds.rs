@@ -252,3 +252,16 @@ fn a_request_to_end_a_hold_that_says_more_leaves_it_open() {
     assert_eq!(bank.read(&path)["state"], "held");
     assert_eq!(ok(end("accept", json!({})))["state"], "accepted");
 }
+
+#[test]
+fn a_repeat_of_a_hold_gets_its_end_once_its_blocks_are_pruned() {
+    use crate::relay::{Fault, Relay};
+    let (sandbox, net) = with_bank(&quick(1));
+    let hold = with(&orders(&sandbox)("A", 100), "hold", 600);
+    let id = ok(Gateway::start(&sandbox, "--from bank").pay(&hold))["id"].take();
+    sandbox.ok(&format!("hold decline {} --from test:1", id.as_str().unwrap()));
+    let pruned = Fault::Refuse(keyturn_api::ErrorCode::Pruned);
+    let gone = Relay::new(crate::operators::api(&net, 0), "statement|/transfers/", pruned);
+    let copy = Gateway::start(&sandbox, &format!("--from bank --node {}", gone.url));
+    assert_eq!(ok(copy.pay(&hold))["outcome"], "declined");
+}
