@@ -18,7 +18,7 @@ In a halt the last height does not come, and the client went on sending an order
 
 ## What remains
 
-A node that has taken the order keeps it. If blocks come late, its last height comes after the deadline. `known_limit_a_transaction_whose_deadline_passes_in_a_halt_is_rejected` shows that.
+A node that has taken the order keeps it. If blocks come late, its last height comes after the deadline. `known_limit_on_version_6_a_deadline_holds_in_a_halt` shows that. [Version 7](../version-7.md) has the last option below.
 
 | Option | Verdict |
 |---|---|

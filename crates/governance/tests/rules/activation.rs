@@ -135,7 +135,8 @@ fn a_rotated_key_that_is_lost_late_in_the_epoch_of_reports_leaves_the_old_one_in
 
 #[test]
 fn a_build_that_is_rolled_back_late_in_the_epoch_of_reports_postpones_its_version() {
-    let mut chain = with_long_epochs();
+    let mut chain =
+        Chain::starting(ProtocolVersion::V6, &[(0, 10), (1, 10), (2, 10), (3, 10)], Epochs(200));
     chain.pass(at(&chain, VERSION_7, 400));
     chain.run_until(259);
     chain.nodes[2..].iter_mut().for_each(|node| node.newest = ProtocolVersion::V6);
@@ -256,7 +257,7 @@ fn trap_a_scheme_that_the_binary_knows_is_refused_like_an_unknown_one_until_its_
 
 #[test]
 fn a_binary_that_lacks_a_version_learns_of_it_once_a_third_approve_and_never_reports_ready() {
-    let (mut chain, next) = (Chain::new(10), ProtocolVersion::V7);
+    let (mut chain, next) = (Chain::of_version_6(10), ProtocolVersion::V7);
     chain.nodes[6..].iter_mut().for_each(|node| node.newest = ProtocolVersion::V6);
     let id = chain.propose(0, at(&chain, Change::Version(next), 20)).unwrap();
     chain.all(1..3, Request::Approve(id));
@@ -296,7 +297,7 @@ fn five_eras_lead_from_ed25519_to_ml_dsa_87() {
 
 #[test]
 fn a_report_for_a_rotation_does_not_renew_one_for_a_proposal() {
-    let mut chain = Chain::new(2);
+    let mut chain = Chain::of_version_6(2);
     chain.nodes[1].up = false;
     chain.pass(at(&chain, VERSION_7, 20));
     chain.run_until(15);

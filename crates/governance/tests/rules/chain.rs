@@ -73,6 +73,12 @@ impl Chain {
         Self::starting(ProtocolVersion::usual(), validators, epochs)
     }
 
+    /// Like [`Self::new`], for a chain whose version can still be raised.
+    pub fn of_version_6(validators: usize) -> Self {
+        let validators = Vec::from_iter((0..validators).map(|operator| (operator, 10)));
+        Self::starting(ProtocolVersion::V6, &validators, EPOCHS)
+    }
+
     /// Like [`Self::new`], for the verdicts on the blocks of earlier versions.
     pub fn of_version_1(validators: usize) -> Self {
         let validators = Vec::from_iter((0..validators).map(|operator| (operator, 10)));
@@ -107,7 +113,7 @@ impl Chain {
         Self::of_version_1(10).into_hybrid(registered)
     }
 
-    fn into_hybrid(mut self, registered: u32) -> Self {
+    pub fn into_hybrid(mut self, registered: u32) -> Self {
         self.register(0..registered, ML_DSA_65);
         self.enact(HYBRID);
         self

@@ -69,7 +69,7 @@ fn every_validator_has_an_equal_claim_on_a_block_that_forgeries_do_not_use_up() 
 #[test]
 fn no_byte_of_a_snapshot_can_change_without_changing_the_digest() {
     alter_each_byte(Chain::of_version_1(4), Change::Version(ProtocolVersion(2)));
-    alter_each_byte(Chain::new(4), VERSION_7);
+    alter_each_byte(Chain::of_version_6(4), VERSION_7);
 }
 
 fn alter_each_byte(mut chain: Chain, raise: Change) {

@@ -73,7 +73,7 @@ fn nothing_undoes_a_lock_in_and_approving_what_is_active_is_harmless() {
 
 #[test]
 fn a_late_approval_postpones_to_the_next_height_that_is_still_open() {
-    let mut chain = Chain::new(4);
+    let mut chain = Chain::of_version_6(4);
     let id = chain.propose(0, Proposal::new(UPGRADE, Height(10), EPOCHS)).unwrap();
     chain.run_until(25);
     chain.all(1..4, Request::Approve(id));
@@ -100,7 +100,7 @@ fn proposals_lapse_once_no_activation_is_left_before_their_deadline() {
 
 #[test]
 fn a_proposal_may_activate_at_its_very_deadline() {
-    let mut chain = Chain::new(4);
+    let mut chain = Chain::of_version_6(4);
     let id =
         chain.pass(Proposal { deadline: Height(20), ..Proposal::new(UPGRADE, Height(20), EPOCHS) });
     chain.run_until(20);
@@ -109,7 +109,7 @@ fn a_proposal_may_activate_at_its_very_deadline() {
 
 #[test]
 fn trap_an_unapproved_proposal_does_not_hold_the_slot() {
-    let mut chain = Chain::new(4);
+    let mut chain = Chain::of_version_6(4);
     let squatter = chain.propose(3, Proposal::new(UPGRADE, Height(1_000_000), EPOCHS)).unwrap();
     chain.register(0..4, ML_DSA_65);
     chain.enact(HYBRID);
@@ -118,7 +118,7 @@ fn trap_an_unapproved_proposal_does_not_hold_the_slot() {
 
 #[test]
 fn trap_a_stale_proposal_cannot_be_approved_eras_later_to_step_down() {
-    let mut chain = Chain::hybrid(10);
+    let mut chain = Chain::of_version_6(10).into_hybrid(10);
     let stale = chain.propose(9, chain.terms(LATTICE)).unwrap();
     chain.enact(UPGRADE);
     chain.register(0..10, ML_DSA_87);
@@ -130,7 +130,7 @@ fn trap_a_stale_proposal_cannot_be_approved_eras_later_to_step_down() {
 
 #[test]
 fn a_second_approved_proposal_waits_for_the_slot() {
-    let mut chain = Chain::new(4);
+    let mut chain = Chain::of_version_6(4);
     let first = chain.pass(chain.terms(HYBRID));
     assert_eq!(chain.refusal(UPGRADE), Some(Refusal::ProposerBusy));
     let second = chain.propose(1, chain.terms(UPGRADE)).unwrap();
@@ -142,7 +142,7 @@ fn a_second_approved_proposal_waits_for_the_slot() {
 
 #[test]
 fn a_validator_has_one_open_proposal_and_cannot_flood_out_the_record_of_activations() {
-    let mut chain = Chain::new(4);
+    let mut chain = Chain::of_version_6(4);
     let activated = chain.enact(UPGRADE);
     let ids: Vec<_> = (0..100).map(|_| chain.propose(3, chain.terms(HYBRID)).unwrap()).collect();
     let view = chain.view();

@@ -30,7 +30,7 @@ fn a_proposal_lapses_at_the_height_that_was_foretold() {
 
 #[test]
 fn a_proposal_that_waits_behind_a_stuck_one_shows_where_it_lapses() {
-    let mut chain = Chain::new(4);
+    let mut chain = Chain::of_version_6(4);
     chain.pass(chain.terms(HYBRID));
     let change = Change::Version(ProtocolVersion::V7);
     let id = chain.propose(1, Proposal { deadline: Height(40), ..chain.terms(change) }).unwrap();
@@ -69,7 +69,7 @@ fn closing_frozen_accounts_is_shown_to_unfreeze_them() {
 
 #[test]
 fn nobody_is_awaited_or_chased_who_has_done_all_that_it_can() {
-    let mut chain = Chain::new(10);
+    let mut chain = Chain::of_version_6(10);
     chain.register(0..8, ML_DSA_65);
     chain.pass(Proposal { activation: Height(20), ..chain.terms(HYBRID) });
     chain.run_until(15);

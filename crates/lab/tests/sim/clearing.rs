@@ -26,7 +26,8 @@ fn lose_power_and_chains(network: &mut Simulation) {
 fn a_clearing_houses_books_stay_right_while_its_nodes_lose_power_and_their_chains() {
     let mut met = BTreeSet::new();
     for seed in 0..4 {
-        let mut network = running_with(seed, Setup::new(4));
+        let mut network =
+            running_with(seed, Setup { version: ProtocolVersion::V6, ..Setup::new(4) });
         network.keep_house();
         network.set_load(1);
         lose_power_and_chains(&mut network);

@@ -30,7 +30,8 @@ fn a_switch_at_the_least_min_ready_outlasts_the_failure_of_one_in_ten() {
 
 #[test]
 fn old_builds_stop_where_a_new_version_activates_and_return_once_upgraded() {
-    let mut network = Simulation::found(Seed(7), Setup::new(10));
+    let mut network =
+        Simulation::found(Seed(7), Setup { version: ProtocolVersion::V6, ..Setup::new(10) });
     (0..3).for_each(|node| network.install(node, ProtocolVersion::V6));
     network.start(0..10);
     network.set_min_ready(0.67);

@@ -212,7 +212,7 @@ fn consensus_can_commit_a_block_whose_header_came_without_its_body() {
 
 #[test]
 fn a_build_that_lacks_a_protocol_version_stops_where_that_activates() {
-    let mut network = Network::new();
+    let mut network = Network::of(ProtocolVersion::V6, 0);
     let old_build = || Settings { newest_version: ProtocolVersion::V6, ..settings() };
     let (mut voter, mut syncer) = (twin(&network, old_build()), twin(&network, old_build()));
     network.approve(Change::Version(ProtocolVersion::V7), 20);

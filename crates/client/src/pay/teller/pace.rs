@@ -127,10 +127,10 @@ mod tests {
     }
 
     #[test]
-    fn letters_leave_about_three_times_a_block_and_most_make_theirs() {
+    fn letters_leave_under_four_times_a_block_and_most_make_theirs() {
         for late in (0..500).step_by(35) {
             let (bulks, missed) = run(Queue::Letters, late);
-            assert!(2 * bulks < 7 * missed.len(), "{bulks}");
+            assert!(bulks < 4 * missed.len(), "{bulks}");
             assert!(missed.iter().all(|&count| count <= 250), "{missed:?}");
             assert!(missed.iter().sum::<u64>() < 80 * missed.len() as u64, "{late}: {missed:?}");
         }

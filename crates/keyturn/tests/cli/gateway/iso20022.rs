@@ -15,7 +15,7 @@ use super::{Gateway, ok, orders, refused, send, with};
 use crate::operators::{activation, api, pass};
 use crate::paying::short_window;
 use crate::relay::{Fault, LOG, Relay};
-use crate::support::{Sandbox, ask, quick, until, version_4, wait_blocks};
+use crate::support::{Sandbox, ask, at_version, quick, until, version_4, wait_blocks};
 use crate::wallets::pay_one;
 use crate::wallets::sent_record::prune;
 use crate::wallets::{balance, with_bank};
@@ -289,7 +289,7 @@ fn a_statement_with_no_end_is_open() {
 
 #[test]
 fn a_resend_with_the_long_bic_meets_the_payment_that_the_short_one_met() {
-    let (sandbox, _net) = with_bank(&quick(1));
+    let (sandbox, _net) = with_bank(&at_version(6, quick(1)));
     let gateway = start(&sandbox, "BBBBFRPP", "test:1");
     ok(gateway.pay(&orders(&sandbox)(&hashed("AAAADEFF/TX-1"), 100)));
     let text =
@@ -312,7 +312,7 @@ fn a_message_with_a_reused_reference_sends_none_of_its_transactions() {
 
 #[test]
 fn a_transaction_meets_a_payment_under_its_short_bic_that_is_under_way() {
-    let (sandbox, _net) = with_bank(&quick(1));
+    let (sandbox, _net) = with_bank(&at_version(6, quick(1)));
     let gateway = start(&sandbox, "BBBBFRPP", "test:1");
     let short = hashed("AAAADEFF/TX-1");
     sandbox.ok(&format!(
@@ -328,7 +328,7 @@ fn a_transaction_meets_a_payment_under_its_short_bic_that_is_under_way() {
 
 #[test]
 fn a_transaction_under_the_reference_of_a_hold_is_rejected_only_once_that_has_ended_unpaid() {
-    let (sandbox, _net) = with_bank(&quick(1));
+    let (sandbox, _net) = with_bank(&at_version(6, quick(1)));
     let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
     let uetr = "3f2b8c1e-7a45-4d09-9b6e-000000000001";
     let by_id = message(&[(1, "1")]).replace(uetr, "");
@@ -397,11 +397,11 @@ fn behind_a_busy_node(
 /// The status of a transaction that has `time_ms` left. No node takes its order during `wait`, until that
 /// clears the flag.
 fn status_after(
-    validators: usize,
+    init: Init,
     time_ms: u64,
     wait: impl FnOnce(&Localnet, &Relay, &AtomicBool, u64),
 ) -> String {
-    let (sandbox, net) = with_bank(&quick(validators));
+    let (sandbox, net) = with_bank(&init);
     drop(start(&sandbox, "BBBBFRPP", "test:1"));
     let is_busy = Arc::new(AtomicBool::new(true));
     let (slow, gateway) = behind_a_busy_node(&sandbox, &net, &is_busy);
@@ -416,13 +416,15 @@ fn status_after(
 
 #[test]
 fn a_transaction_whose_order_is_held_up_past_its_deadline_is_rejected() {
-    assert_eq!(status_after(1, 600_000, |_, _, _, _| ()), "ACSC");
-    assert_eq!(status_after(1, 2000, |net, _, _, _| wait_blocks(net, 0, 25)), "RJCT TM01");
+    for init in [at_version(6, quick(1)), quick(1)] {
+        assert_eq!(status_after(init.clone(), 600_000, |_, _, _, _| ()), "ACSC");
+        assert_eq!(status_after(init, 2000, |net, _, _, _| wait_blocks(net, 0, 25)), "RJCT TM01");
+    }
 }
 
 /// The status of a transaction whose deadline passes in a halt, in which its node `takes` its order.
-fn status_after_a_halt(takes: bool) -> String {
-    status_after(2, 12_000, |net, relay, is_busy, deadline| {
+fn status_after_a_halt(version: u16, takes: bool) -> String {
+    status_after(at_version(version, quick(2)), 12_000, |net, relay, is_busy, deadline| {
         until("it is signed", || !relay.requests("/v1/transfers").is_empty());
         net.pause(&[1]).unwrap();
         is_busy.store(!takes, Ordering::Relaxed);
@@ -437,8 +439,8 @@ fn status_after_a_halt(takes: bool) -> String {
 
 #[test]
 fn an_order_that_no_node_has_taken_is_not_sent_after_its_deadline() {
-    assert_eq!(status_after_a_halt(false), "RJCT TM01");
-    let status = status_after(1, 12_000, |net, relay, _, deadline| {
+    assert_eq!(status_after_a_halt(6, false), "RJCT TM01");
+    let status = status_after(at_version(6, quick(1)), 12_000, |net, relay, _, deadline| {
         until("it is signed", || !relay.requests("/v1/transfers").is_empty());
         net.pause(&[0]).unwrap();
         // A request that has left just in time must be refused too.
@@ -449,9 +451,14 @@ fn an_order_that_no_node_has_taken_is_not_sent_after_its_deadline() {
 }
 
 #[test]
+fn an_order_that_no_block_has_had_before_a_halt_is_rejected_after_its_deadline() {
+    assert_eq!(status_after_a_halt(7, false), "RJCT TM01");
+}
+
+#[test]
 #[should_panic(expected = "it has settled late")]
-fn known_limit_a_transaction_whose_deadline_passes_in_a_halt_is_rejected() {
-    assert_eq!(status_after_a_halt(true), "RJCT TM01", "it has settled late");
+fn known_limit_on_version_6_a_deadline_holds_in_a_halt() {
+    assert_eq!(status_after_a_halt(6, true), "RJCT TM01", "it has settled late");
 }
 
 /// A transaction whose only name is `AAAADEFF/TX-1`.
@@ -461,7 +468,7 @@ pub fn by_txid() -> String {
 
 #[test]
 fn a_retry_in_json_at_another_copy_does_not_pay_beside_a_waiting_transaction() {
-    let (sandbox, net) = with_bank(&quick(1));
+    let (sandbox, net) = with_bank(&at_version(6, quick(1)));
     let (other, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
     let is_busy = Arc::new(AtomicBool::new(true));
     let (slow, gateway) = behind_a_busy_node(&sandbox, &net, &is_busy);
@@ -497,7 +504,7 @@ fn a_claim_never_passes_for_the_outcome_of_its_transaction() {
 #[test]
 fn a_transaction_meets_a_dated_payment_under_its_short_bic_at_once() {
     let sandbox = Sandbox::new();
-    let _net = sandbox.network(&quick(1));
+    let _net = sandbox.network(&at_version(6, quick(1)));
     sandbox.ok("account new bank --suite classical --dated");
     let time = sandbox.ok("account open bank --from test:0 --amount 1000")["time"].take();
     let gateway = start(&sandbox, "BBBBFRPP", "test:1");
@@ -526,7 +533,7 @@ fn a_body_that_is_no_message_is_refused_with_no_node() {
 
 #[test]
 fn a_transaction_has_no_status_from_a_payment_under_another_spelling() {
-    let (sandbox, _net) = with_bank(&quick(1));
+    let (sandbox, _net) = with_bank(&at_version(6, quick(1)));
     let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
     for (agent, number) in ["AAAADEFF", "aaaadeff", "aaaadeffxxx"].into_iter().zip(1..) {
         let paid = ok(gateway.pay(&order(&hashed(&format!("{agent}/TX-{number}")), 100)));
@@ -554,7 +561,7 @@ fn a_payment_under_a_transactions_own_reference_is_made_again_by_no_route() {
 
 #[test]
 fn a_transaction_is_not_paid_after_a_rejection_under_its_short_bic() {
-    let (sandbox, _net) = with_bank(&quick(1));
+    let (sandbox, _net) = with_bank(&at_version(6, quick(1)));
     let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
     assert_eq!(ok(gateway.pay(&order(&hashed("AAAADEFF/TX-1"), 5000)))["outcome"], "rejected");
     assert_eq!(met(&gateway, &by_txid()), "rejected");
@@ -725,7 +732,7 @@ fn a_pruned_payment_stops_its_namesake_only_if_that_has_a_bic() {
 
 #[test]
 fn transactions_that_meet_payments_under_their_short_bic_use_no_reference() {
-    let (sandbox, _net) = with_bank(&quick(1));
+    let (sandbox, _net) = with_bank(&at_version(6, quick(1)));
     let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
     let mut text = message(&Vec::from_iter((1..=20).map(|end| (end, "1"))));
     for end in 1..=20 {
@@ -798,7 +805,7 @@ fn a_paid_transaction_keeps_its_status_in_a_halt() {
     until("the halt shows", || gateway.get("/readyz").0 == 503);
     assert_eq!([&gateway, &other].map(|it| statuses(it, &text)), ["ACSC RJCT AM04"; 2]);
     assert_eq!(statuses(&gateway, &by_txid().replace("TX-1", "TX-9")), "ACSC");
-    refused(503, "stalled", post(&gateway, &message(&[(1, "1"), (3, "1")])));
+    refused(504, "undecided", post(&gateway, &message(&[(1, "1"), (3, "1")])));
 }
 
 #[test]

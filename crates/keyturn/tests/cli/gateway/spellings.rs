@@ -102,7 +102,7 @@ fn the_command_line_follows_the_claim_of_a_member_id_to_its_transaction() {
 
 #[test]
 fn what_an_earlier_release_has_just_paid_under_another_spelling_is_not_paid_again() {
-    let (sandbox, _net) = with_bank(&quick(1));
+    let (sandbox, _net) = with_bank(&at_version(6, quick(1)));
     let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
     until("it has its index", || gateway.metric("indexed_height") > 0);
     let transfer = "transfer --from bank --to test:1 --amount 100 --reference";

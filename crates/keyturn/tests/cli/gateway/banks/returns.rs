@@ -137,8 +137,8 @@ fn each_transaction_of_a_recall_is_delivered_and_an_invalid_one_sends_none() {
 fn a_dated_payment_is_looked_up_and_returned_once() {
     let town = Town::new();
     let (sandbox, birch) = (&town.sandbox, town.gateway(1, "").caught_up());
-    sandbox.ok("account new shop");
-    sandbox.ok("account open shop --from test:0 --amount 900 --dated");
+    sandbox.ok("account new shop --dated");
+    sandbox.ok("account open shop --from test:0 --amount 900");
     sandbox.ok("member key --from shop");
     let shop = Gateway::start(sandbox, "--from shop");
     let shop = Bank { gateway: shop, cursor: Mutex::default() }.caught_up();

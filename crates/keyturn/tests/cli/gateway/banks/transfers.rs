@@ -257,14 +257,14 @@ fn a_message_that_cannot_be_delivered_is_refused_and_moves_nothing() {
     let with = |text: &str| {
         transfer(1).replace(
             "</CdtTrfTxInf>",
-            &format!("<RmtInf><Ustrd>{text}</Ustrd></RmtInf></CdtTrfTxInf>"),
+            &format!("<SplmtryData><Envlp><Note>{text}</Note></Envlp></SplmtryData></CdtTrfTxInf>"),
         )
     };
     for (xml, cause) in [
         (with(&noise), "too long"),
         (with(&"a".repeat(140_000)), "too long"),
         (with("&#1;"), "control character"),
-        (transfer(1).replace("<ChrgBr>SLEV</ChrgBr>", ""), "needs CdtTrfTxInf/ChrgBr"),
+        (transfer(1).replace("<ChrgBr>SLEV</ChrgBr>", ""), "CdtTrfTxInf needs ChrgBr"),
     ] {
         let refusal = refused(400, "malformed", alder.post(&xml));
         assert!(refusal["error"]["message"].as_str().unwrap().contains(cause), "{refusal}");
