@@ -283,3 +283,11 @@ These are of 7718f406 too, at 3,000 payments a second for 66 s, with a wave down
 | A block every 250 ms | 2841188624 | 534 | 1,093 | 1,228 | 1,093; 1,218 | 243; 317 | 48%; 35% | 4.2; 8.6 |
 
 **One core has gained nothing that one run can show.** The main job's median fell by 17 ms, and its p99 rose by 34. With lattice accounts the return still fills the live machines, and doubles the p99.
+
+## What each of the cycle's remedies gains
+
+### The question for 150 machines
+
+1. On one core, what do the arrears, the stragglers' direct votes and the early pulls gain by themselves, where blocks are late? What do the live machines compute while a wave returns?
+2. On four cores, why are credit transfers' passes declined, where does an overload wait, and what does pacing gain there? The earlier runs kept only their tables, and these questions need each node's timeline.
+3. Do 500 validators keep their pace on the rebuilt path, which has twice the connections? One machine cannot hold them.
