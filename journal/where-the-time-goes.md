@@ -291,3 +291,49 @@ These are of 7718f406 too, at 3,000 payments a second for 66 s, with a wave down
 1. On one core, what do the arrears, the stragglers' direct votes and the early pulls gain by themselves, where blocks are late? What do the live machines compute while a wave returns?
 2. On four cores, why are credit transfers' passes declined, where does an overload wait, and what does pacing gain there? The earlier runs kept only their tables, and these questions need each node's timeline.
 3. Do 500 validators keep their pace on the rebuilt path, which has twice the connections? One machine cannot hold them.
+
+### What they showed on one core
+
+The runs are of f36c8013, at 3,000 payments a second for 66 s, with a killed wave down for 36. All passed their audit and lost nothing. In those marked *, `perf` sampled nine validators, which cost the quick blocks a tenth of their wait.
+
+| In the order of the runs | Median, ms | p99 | Worst ten seconds | The p99 while the wave is down; returns | Blocks a second then |
+|---|---|---|---|---|---|
+| Lattice accounts * (seed 769694133) | 745 | 2,183 | 2,447 | 1,034; 2,417 | 2.00; 1.82 |
+| The main job * (3794041855) | 606 | 939 | 1,182 | 880; 1,220 | 2.00; 1.88 |
+| Blocks of 250 ms * (3279983499) | 537 | 1,043 | 1,210 | 968; 1,242 | 3.84; 3.25 |
+| The same without arrears | 515 | 937 | 1,086 | 978; 986 | 3.44; 3.22 |
+| The same without the stragglers' direct votes | 476 | 901 | 1,072 | 778; 1,072 | 4.00; 3.60 |
+| Lattice accounts without early pulls | 736 | 2,912 | 3,644 | 999; 3,596 | 2.00; 1.25 |
+| Lattice accounts without arrears | 756 | 2,142 | 2,561 | 1,152; 2,531 | 1.97; 1.58 |
+| Blocks of 250 ms, with the defaults again | 481 | 936 | 1,053 | 747; 1,053 | 3.97; 3.78 |
+| The same with neither arrears nor direct votes | 514 | 949 | 1,232 | 798; 1,232 | 3.59; 3.00 |
+
+Arrears keep quick blocks at their pace, and take 35 ms off the median. Early pulls take a third off the p99 of a return. **The stragglers' direct votes gain nothing.**
+With lattice accounts the wave's absence costs little, and its return is the whole miss: the live machines' idle time falls from 37 to 12%.
+
+### What they showed on four cores
+
+These are of f36c8013 too, on hosts that withheld 2% or less at the median. The run without pacing was not made. All passed their audit and lost nothing.
+
+| 66 s | Seed | Median, ms | p99 | Worst ten seconds | Sent again | The wave votes again, s: half; 90%; the last |
+|---|---|---|---|---|---|---|
+| 10,000 credit transfers | 2373458054 | 1,784 | 3,632 | 4,346 | 11.1% | 5.0; 10.6; 27.3 |
+| 18,000 singly | 4287834155 | 1,141 | 2,253 | 2,703 | 3.5% | 6.1; 8.8; 9.7 |
+
+The overload (2731589038) answered 20,824 a second at a p99 of 8.0 s, with 18% sent again, and waits were normal 9 s after it.
+So the 21 s of 18,000 a second came with crowded hosts, and the overload's miss did not. Credit transfers miss their target though every block is on time: 16% of them are passed and declined.
+
+### What they showed with 500 validators
+
+Two validators shared each machine of two cores, and no link was capped. The run is of f36c8013, at 3,000 Ed25519 payments a second for 100 s (seed 2). Votes became hybrid at 30 s, and 145 validators fell silent from 45 to 75 s.
+It passed its audit and lost nothing. **The worst ten seconds had a p99 of 20.8 s, with a stall of 14.9 s.** Half of the wave voted again after 22 s, and two had not when the run ended.
+
+| Ms after due: half; 90%; the last | All up | The wave is down | It returns |
+|---|---|---|---|
+| Has the draft and its batches | 75; 83; 249 | 302; 326; 584 | 280; 342; 879 |
+| Sends prepare | 114; 138; 390 | 380; 414; 830 | 414; 542; 982 |
+| Sends commit | 178; 199; 532 | 782; 825; 1,514 | 799; 855; 1,347 |
+| Has the certificate | 241; 260; 562 | 940; 1,032; 1,518 | 1,033; 1,113; 1,681 |
+| Blocks a second | 1.93 | 0.50 | 0.84 |
+| Mbit/s that the median validator sent | 10 | 47 | 45 |
+| Idle | 41% | 28% | 19% |
