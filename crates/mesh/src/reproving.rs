@@ -41,7 +41,7 @@ impl Mesh {
         session.identity.try_proof(&self.credentials, end.opposite())?;
         session.clearance.judge_anew();
         let owed = session.owed_proof(self.prover.as_ref()).cloned();
-        let has_changed = link.peer() != before;
+        let change = before.zip(link.peer()).filter(|(before, now)| before != now);
         if let Some(prover) = owed {
             self.sign_then(
                 (prover, Purpose::Link(id)),
@@ -49,8 +49,8 @@ impl Mesh {
                 move |mesh, proof| mesh.step(id, |mesh, id| mesh.send_proof(id, proof)),
             );
         }
-        if has_changed {
-            self.reroute();
+        if let Some((before, now)) = change {
+            self.reroute_renamed(id, before, now);
         }
         Ok(())
     }

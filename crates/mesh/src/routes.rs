@@ -74,6 +74,19 @@ impl Mesh {
         self.publish_links();
     }
 
+    /// The same, after the link `id` has proved to lead to another peer than `before`. A validator that
+    /// was down at a change of keys meets all of its peers as guests first.
+    pub(super) fn reroute_renamed(&mut self, id: LinkId, before: Peer, now: Peer) {
+        let is_only_link = self.routes.of.get(&before).is_some_and(|ids| *ids == [id])
+            && self.links.values().all(|link| link.peer() != Some(before));
+        if !is_only_link || matches!(before, Peer::Validator(_)) {
+            return self.reroute();
+        }
+        self.routes.of.remove(&before);
+        self.news.push(News::Unlinked(before));
+        self.reroute_peer(now);
+    }
+
     /// Works everything out anew after any change of a link or an identity.
     pub(super) fn reroute(&mut self) {
         self.routes.are_stale = false;

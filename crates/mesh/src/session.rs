@@ -32,7 +32,10 @@ impl Mesh {
             None if link.channel.tls.is_handshaking() => {}
             None if tls::is_for_votes(&link.channel.tls) => {
                 read?;
-                link.channel.deframer.check(&link.budget.allowance)?;
+                // Long messages may follow the peer's tag at once, and have its link's allowance.
+                if incoming.is_empty() {
+                    link.channel.deframer.check(&link.budget.allowance)?;
+                }
                 return self.join(id, incoming);
             }
             None => {

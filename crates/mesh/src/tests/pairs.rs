@@ -237,6 +237,22 @@ fn votes_are_not_left_on_a_call_that_the_caller_has_given_up() {
     await_votes_both_ways(&mut nodes);
 }
 
+#[test]
+fn a_long_message_that_comes_with_the_peers_tag_is_taken() {
+    let mut nodes = unpaired();
+    hold_up_the_call_of(1, &mut nodes);
+    nodes[1].data.mesh.flush();
+    nodes[1].is_data_frozen = true;
+    read_on(&mut nodes, |_| true);
+    let has_moved = |link: &Link| matches!(link.pairing, Pairing::Moved(_));
+    run(&mut nodes, &mut [], |nodes, _| nodes[0].data.mesh.links.values().any(|it| has_moved(it)));
+    nodes[0].send(Message::Consensus(Consensus::Vouch(vec![7; limits::READ_BYTES / 4])));
+    nodes[0].step();
+    nodes[1].is_data_frozen = false;
+    run(&mut nodes, &mut [], |nodes, _| nodes[1].heard.len() + nodes[1].unlinks > 0);
+    assert_eq!((nodes[1].unlinks, nodes[1].refused()), (0, 0));
+}
+
 /// Each takes the other's call, and then has no room for its own.
 #[test]
 fn votes_get_through_after_the_calls_of_two_links_have_crossed() {
