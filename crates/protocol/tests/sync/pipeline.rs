@@ -210,6 +210,30 @@ fn far_peers_are_asked_only_if_near_ones_have_no_room() {
 }
 
 #[test]
+fn headers_come_from_a_near_peer_unless_it_is_slow() {
+    let headers_from_near = |mib_takes| {
+        let mut network = Network::new();
+        let mut node = Node::start(&network.genesis, network.node.disk.backup(), settings());
+        for (round_trip, mib_takes) in [(80, 0), (80, 0), (2, mib_takes)] {
+            node.link(&network.node.disk);
+            let [round_trip, mib_takes] = [round_trip, mib_takes].map(Duration::from_millis);
+            node.set_way(Dialect::Five, round_trip, mib_takes);
+        }
+        for height in 1..=9 {
+            node.run_for(Duration::from_millis(500));
+            network.grow_to(height);
+            (0..3).for_each(|it| node.tell(Task::PeerAt(peer(it), Height(height))));
+            node.catch_up_with(&network.node.disk);
+        }
+        node.asked
+            .iter()
+            .filter(|it| matches!(it, (to, Ask::Next { .. }) if *to == peer(2)))
+            .count()
+    };
+    assert_eq!((headers_from_near(0), headers_from_near(2_000_000)), (9, 1));
+}
+
+#[test]
 fn bodies_that_never_end_take_a_bounded_amount_of_memory() {
     let (genesis, before, source) = &*HEAVY;
     let (mut node, sent_mib) =

@@ -66,8 +66,9 @@ pub(super) struct Link {
 pub(super) struct Source {
     pub claim: Height,
     link: Link,
-    /// How long its turns at bulk requests have lately taken.
+    /// How long its turns at bulk requests have lately taken, and its last answer to any other.
     turn: Option<Duration>,
+    short_turn: Duration,
     holdings: Option<(Holdings, Duration)>,
     /// Its last answer to [`Ask::Stock`], which earlier releases never give.
     pub stock: Option<Stock>,
@@ -314,8 +315,12 @@ impl Peers {
         };
         let shuffled = (number ^ self.salt).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let turn = source.turn.or(self.delay(ask).usual).unwrap_or(FIRST_DELAY);
-        let takes =
-            is_bulk.then(|| turn * (pending as u32 + 1) + RAMP_TRIPS * source.link.round_trip);
+        let wait = turn * pending as u32 + RAMP_TRIPS * source.link.round_trip;
+        // Peers that are about as quick take turns at short requests.
+        let takes = match is_bulk {
+            true => (wait + turn).as_nanos(),
+            false => (wait + source.short_turn).as_nanos() / FIRST_DELAY.as_nanos(),
+        };
         let rank = (free_at, is_guest, takes, pending, source.asked_at, shuffled, peer);
         (pending < PEER_WINDOW || !is_bulk).then_some(rank)
     }
@@ -415,6 +420,8 @@ impl Peers {
                 (source.doubted_until, source.pause) = (Duration::ZERO, Duration::ZERO);
                 if flight.ask.is_bulk() {
                     source.turn = Some(source.turn.map_or(took, |turn| (turn + took) / 2));
+                } else {
+                    source.short_turn = took;
                 }
                 if waited > MAX_PATIENCE && source.arriving_until > self.now {
                     self.narrow_window();
@@ -478,7 +485,7 @@ impl Peers {
         self.flights = flights;
         for source in self.sources.values_mut() {
             if source.holdings.take_if(|(_, heard_at)| *heard_at + MEMORY <= now).is_some() {
-                source.turn = None;
+                (source.turn, source.short_turn) = Default::default();
             }
         }
         if let Some(until) = self.banned.values().min() {
@@ -510,7 +517,7 @@ fn is_aside(ask: &Ask) -> bool {
     matches!(ask, Ask::Stock | Ask::Promise { .. })
 }
 
-type Rank = (Duration, bool, Option<Duration>, usize, Option<Duration>, u64, Peer);
+type Rank = (Duration, bool, u128, usize, Option<Duration>, u64, Peer);
 
 #[cfg(test)]
 mod tests {
