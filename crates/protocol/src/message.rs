@@ -135,6 +135,7 @@ impl Consensus {
             | Self::Clock { .. }
             | Self::AskClock { .. }
             | Self::TimedClock { .. } => Dialect::Four,
+            Self::Feed(Feed::Heights) => Dialect::Five,
             Self::Reminder(_) | Self::Lacking(_) | Self::Declined(_) => Dialect::Five,
             Self::AskMark(_) | Self::Mark(_) | Self::MarkSent(_) | Self::Crowded => Dialect::Five,
         }
@@ -160,13 +161,16 @@ pub enum Feed {
     Start = 1,
     /// The receiver's own, with the votes that it has cast at its open height and its last commit.
     Own = 2,
-    /// As `Own`, but with no batches: a relay brings those, or the sender is behind.
+    /// As `Own`, but with no batches: a relay brings those, or the receiver does not know `Heights`.
     Votes = 3,
     /// Those of the receiver's whole column, its own among them, for the block at `from` and later
     /// ones. The sender holds the batches `but` already.
     Column { from: Height, but: Vec<u64> } = 4,
     /// None, since a relay brings them.
     Nothing = 5,
+    /// None, since sync brings the sender its blocks. It wants a presence now and after each block, as
+    /// guests get.
+    Heights = 6,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]

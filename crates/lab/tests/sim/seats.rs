@@ -14,7 +14,7 @@ fn founded(seed: u64, loses_claims: bool) -> Simulation {
 }
 
 /// Four validators, each of which holds its seat.
-fn seated(seed: u64) -> Simulation {
+pub fn seated(seed: u64) -> Simulation {
     let mut network = founded(seed, false);
     wait_for_seats(&mut network);
     network
@@ -28,7 +28,7 @@ fn is(network: &Simulation, node: usize, standing: Standing) -> bool {
     network.status(node).standing == standing
 }
 
-fn without_notices_of(node: usize) -> Rule {
+pub fn without_notices_of(node: usize) -> Rule {
     Rule::lose(node, ALL).only(|message| match message {
         Message::Consensus(Consensus::Batch(batch)) => !batch.controls.is_empty(),
         Message::Consensus(Consensus::Forward(bundle)) => !bundle.controls.is_empty(),

@@ -16,7 +16,7 @@ mod subscribers;
 pub use item::{Item, Phase, Step};
 use keyturn_chain::{Round, ValidatorId};
 use keyturn_governance::Leaders;
-pub use sources::{Need, Neighbour, Sources, Standpoint};
+pub use sources::{Neighbour, Sources, Standpoint};
 pub use subscribers::{Haste, Subscribers, send_bundled};
 
 /// How a committee is split.

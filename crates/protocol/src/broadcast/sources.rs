@@ -32,27 +32,12 @@ pub struct Neighbour {
     pub is_prompt: bool,
 }
 
-/// What a validator chooses its relays by.
+/// What a voter chooses its relays by.
 #[derive(Debug)]
 pub struct Standpoint {
     pub me: ValidatorId,
-    /// If not, it takes every vote from its signer, since it has to hear how far each of its peers is.
-    pub votes: bool,
     pub near: Vec<Neighbour>,
     pub has_heavy_blocks: bool,
-}
-
-/// Which batches a node wants.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub enum Need {
-    #[default]
-    Usual,
-    /// It is far behind. With batches beside sync, each transfer would cross its link twice, and it would
-    /// gain on the chain only while the load takes under half of that link.
-    NoBatches,
-    /// It has just reached the tip. Relays bring it what it has missed of the open height, which it would
-    /// otherwise pull, and spare every lane a far copy.
-    MissedBatches,
 }
 
 #[derive(Debug)]
@@ -92,10 +77,13 @@ struct Expected {
 pub struct Sources {
     columns: Columns,
     open: Height,
-    need: Need,
+    /// Whether sync brings its blocks, so that it wants no items.
+    is_behind: bool,
     standpoint: Option<Standpoint>,
     /// The peers that can relay, each with what it was last asked for.
     asked: BTreeMap<ValidatorId, Feed>,
+    /// Those of them that cannot read [`Feed::Heights`]. Their votes show how far they are.
+    outdated: BTreeSet<ValidatorId>,
     /// Each column's relay.
     relays: BTreeMap<u32, Relay>,
     /// Those that were relays at this height or the last, whose messages may still be on their way.
@@ -126,46 +114,38 @@ pub struct Sources {
 impl Sources {
     /// Whoever asks for a feed can also give one. A peer that starts anew has forgotten what it was
     /// asked for, so it is asked again at the next height.
-    pub fn on_feed(&mut self, peer: ValidatorId, feed: &Feed, fx: &mut Effects) {
+    pub fn on_feed(&mut self, peer: ValidatorId, is_outdated: bool, feed: &Feed, fx: &mut Effects) {
         if *feed == Feed::Start {
             self.on_unlinked(peer, fx);
         }
         self.asked.entry(peer).or_insert(Feed::Start);
+        self.outdated.extend(is_outdated.then_some(peer));
         if self.is_behind() && *feed == Feed::Start {
             self.ask_for_plan(|_| true, fx);
         }
     }
 
     pub fn is_behind(&self) -> bool {
-        self.need == Need::NoBatches
+        self.is_behind
     }
 
-    pub fn set_need(&mut self, need: Need, fx: &mut Effects) {
-        let was_behind = self.is_behind();
-        self.need = need;
-        if self.is_behind() != was_behind {
-            let relays = if need == Need::MissedBatches { self.choose() } else { BTreeMap::new() };
+    pub fn set_behind(&mut self, is_behind: bool, fx: &mut Effects) {
+        if std::mem::replace(&mut self.is_behind, is_behind) != is_behind {
+            let relays = self.choose();
             let last = std::mem::replace(&mut self.relays, relays);
             self.former.extend(last.into_values().map(|relay| relay.id));
             self.ask_for_plan(|_| true, fx);
         }
     }
 
-    fn votes(&self) -> bool {
-        self.standpoint.as_ref().is_some_and(|it| it.votes)
-    }
-
     /// This node's standpoint, if it takes relays.
     fn chooser(&self) -> Option<&Standpoint> {
-        self.standpoint.as_ref().filter(|it| match self.need {
-            Need::Usual => it.votes,
-            Need::NoBatches => false,
-            Need::MissedBatches => true,
-        })
+        self.standpoint.as_ref().filter(|_| !self.is_behind)
     }
 
     pub fn on_unlinked(&mut self, peer: ValidatorId, fx: &mut Effects) {
         self.asked.remove(&peer);
+        self.outdated.remove(&peer);
         self.drop_relay(peer, fx);
     }
 
@@ -319,9 +299,9 @@ impl Sources {
         for (&peer, asked) in all.iter_mut().filter(|(id, _)| columns(self.columns.column(**id))) {
             let feed = match self.relay_of(peer) {
                 Some(relay) if relay == peer => self.column_feed(self.columns.column(peer)),
-                Some(_) if self.votes() => Feed::Nothing,
-                Some(_) => Feed::Votes,
-                None if self.is_behind() => Feed::Votes,
+                Some(_) => Feed::Nothing,
+                None if self.is_behind && self.outdated.contains(&peer) => Feed::Votes,
+                None if self.is_behind => Feed::Heights,
                 None if self.outgoing.contains(&peer) && self.former.contains(&peer) => {
                     self.column_feed(self.columns.column(peer))
                 }

@@ -55,6 +55,8 @@ pub struct Subscribers {
     of_column: Vec<ValidatorId>,
     of_votes: BTreeSet<ValidatorId>,
     of_nothing: BTreeSet<ValidatorId>,
+    /// Those of the last that want to hear of each block.
+    of_heights: BTreeSet<ValidatorId>,
     /// How many should want the column.
     places: usize,
     /// What was last sent again to each peer: a height, and the number of this node's votes there.
@@ -99,6 +101,7 @@ impl Subscribers {
         self.of_column.retain(|id| *id != peer);
         self.of_votes.remove(&peer);
         self.of_nothing.remove(&peer);
+        self.of_heights.remove(&peer);
         match feed {
             // One that is turned away finds its items missing, and asks elsewhere.
             Feed::Column { from, but } if self.of_column.len() < self.columns.max_subscribers() => {
@@ -110,8 +113,17 @@ impl Subscribers {
             }
             Feed::Votes => drop(self.of_votes.insert(peer)),
             Feed::Nothing => drop(self.of_nothing.insert(peer)),
+            Feed::Heights => {
+                self.of_nothing.insert(peer);
+                self.of_heights.insert(peer);
+            }
             Feed::Start | Feed::Own | Feed::Column { .. } => {}
         }
+    }
+
+    /// The validators that follow the chain by sync.
+    pub fn followers(&self) -> &BTreeSet<ValidatorId> {
+        &self.of_heights
     }
 
     /// Sends what `peer` has missed for the block at `from` and later ones, once a height.

@@ -79,6 +79,10 @@ impl RollCall {
             return;
         }
         self.stalled = cx.fx.now >= cx.peers.opened + stall_after(cx.pacemaker.block);
+        let sees_votes = sees_votes(cx);
+        for (id, link) in cx.peers.validators().filter(|_| !sees_votes) {
+            self.seen.entry(id).or_default().vote = link.heard;
+        }
         // A node that lacks its validator's keys may be a standby, and sees that validator as any other.
         let attendance = |id| match Some(id) == cx.lane() {
             true if cx.core.is_voting() => Attendance::Voting,
@@ -96,7 +100,7 @@ impl RollCall {
         self.ping_the_quiet(cx);
         let is_voter = |id: &ValidatorId| match Some(*id) == cx.lane() {
             true => cx.core.is_voting(),
-            false => cx.lane().is_some() && cx.peers.validator(*id).is_some_and(|link| link.voting),
+            false => sees_votes && cx.peers.validator(*id).is_some_and(|link| link.voting),
         };
         self.stopwatch.advance(
             open.height,
@@ -119,8 +123,7 @@ impl RollCall {
             Attendance::Abstaining
         } else if link.heard < lately {
             Attendance::Behind(link.heard.back(1))
-        } else if seen.vote < lately && cx.lane().is_some() {
-            // A node with no lane is sent no votes, and goes by what its peers say of themselves.
+        } else if seen.vote < lately && sees_votes(cx) {
             Attendance::NoVotes
         } else {
             Attendance::Voting
@@ -143,4 +146,9 @@ impl RollCall {
             }
         }
     }
+}
+
+/// A node that sync serves is sent none, and goes by what its peers say of themselves.
+fn sees_votes(cx: &Context) -> bool {
+    cx.lane().is_some() && !cx.sources.is_behind()
 }

@@ -25,6 +25,8 @@ pub struct Inquiries {
     /// vote. A machine that it has left answers too.
     owed: BTreeMap<(ValidatorId, bool), u32>,
     next: Duration,
+    /// Nothing brings the next inquiry before this, so that a large committee can answer the last.
+    paused_until: Duration,
     /// The attempt that was last put to the peers.
     attempt: u64,
     /// Whether a node with no lane, and so few links, takes its peers' word that it has caught up.
@@ -98,7 +100,7 @@ impl Inquiries {
             self.next = cx.fx.now;
         }
         let period = if is_urgent(cx) { INQUIRE_EVERY } else { INQUIRE_WHILE_VOTING_EVERY };
-        if !cx.fx.every(&mut self.next, period) {
+        if !cx.fx.reached(self.paused_until) || !cx.fx.every(&mut self.next, period) {
             return;
         }
         if stalled {
@@ -109,7 +111,10 @@ impl Inquiries {
         let linked = cx.peers.validators().map(|(peer, _)| peer);
         let awaited: Vec<_> = linked.filter(|peer| cx.core.awaits(*peer) && !waits(peer)).collect();
         let each = inquiry_time(cx.core.suite().map(|it| it.signing_time()).unwrap_or_default());
-        self.next = self.next.max(cx.fx.now + each * awaited.len() as u32);
+        let takes = each * awaited.len() as u32;
+        if takes > INQUIRE_EVERY {
+            self.paused_until = cx.fx.now + takes;
+        }
         awaited.into_iter().for_each(|peer| self.ask(peer, cx));
     }
 }

@@ -589,7 +589,7 @@ impl Replica {
             || cx.core.is_superseded()
             || cx.fx.reached(cx.peers.opened + stall_after(cx.pacemaker.block))
         {
-            let takes_part = lane.is_some() && has_caught_up;
+            let takes_part = lane.is_some() && has_caught_up && !cx.relies_on_sync;
             let patience = if takes_part { cx.pacemaker.commit_wait() } else { Duration::ZERO };
             let near = open + cx.tempo().heights(NEAR_BLOCKS);
             cx.peers.tell_executor(open, (near, patience), &mut cx.fx);

@@ -14,6 +14,7 @@ use super::rounds::Rounds;
 use super::tuning::{BATCH_MARGIN, REMIND_BLOCKS, pull_retry, relay_wait};
 use super::{Context, Replica};
 use crate::broadcast::{Neighbour, Standpoint};
+use crate::effects::to;
 use crate::{Peer, Record, Tip, To};
 
 impl Replica {
@@ -103,6 +104,9 @@ impl Replica {
     pub(super) fn on_stored(&mut self) {
         self.storing.end(&mut self.cx.fx.ready.gated, self.cx.fx.now);
         self.announce(To::Guests);
+        for id in self.cx.subscribers.followers().clone() {
+            self.announce(to(id));
+        }
     }
 
     /// Takes up what an earlier process stored for the open height.
@@ -132,14 +136,13 @@ impl Context {
         (self.has_tight_blocks() || is_dear) && self.tuning.arrears.unwrap_or(true)
     }
 
-    /// A node that is no validator takes no relays.
+    /// A node that does not vote takes no relays, since it has to hear how far each of its peers is.
     fn standpoint(&self, open: Height) -> Option<Standpoint> {
         let reach = self.tuning.reach(self.peers.one_way());
         let near = self.peers.live(open).filter(|(_, round_trip)| *round_trip <= reach);
         let near = near.map(|(id, _)| Neighbour { id, is_prompt: self.health.is_prompt(id) });
         Some(Standpoint {
-            me: self.me?,
-            votes: self.core.is_voting(),
+            me: self.me.filter(|_| self.core.is_voting())?,
             near: near.collect(),
             has_heavy_blocks: self.has_heavy_blocks(),
         })

@@ -91,6 +91,11 @@ impl Peers {
         })
     }
 
+    /// Those that have said or shown that they vote.
+    pub fn voters(&self) -> impl Iterator<Item = ValidatorId> {
+        self.validators().filter(|(_, link)| link.voting_since.is_some()).map(|(id, _)| id)
+    }
+
     pub fn has_guests(&self) -> bool {
         self.links.range(Peer::Guest(0)..).next().is_some()
     }

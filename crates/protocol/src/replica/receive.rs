@@ -30,6 +30,10 @@ impl Replica {
                 self.cx.peers.saw_presence(from, height, voting, now);
                 if let Peer::Validator(id) = from {
                     self.roll_call.review(id, self.open_height(), &self.cx);
+                    // A voter that tells of a block, and has sent no vote on it, takes this node to follow.
+                    if voting && self.cx.peers.validator(id).is_some_and(|it| it.voted < height) {
+                        self.cx.sources.remind(id, &mut self.cx.fx);
+                    }
                 }
                 match (from, voting) {
                     (Peer::Validator(id), true) => self.cx.sources.on_present(id, &mut self.cx.fx),
@@ -83,7 +87,7 @@ impl Replica {
             (Consensus::Vote(vote), _) => self.receive_vote(id, vote),
             (Consensus::Proposal(proposal), _) => self.receive_proposal(id, proposal),
             (Consensus::Relayed(items), _) => self.receive_relayed(id, &items),
-            (Consensus::Feed(feed), _) => self.receive_feed(id, &feed),
+            (Consensus::Feed(feed), _) => self.receive_feed(id, feed),
             (Consensus::Batch(batch), _) => self.receive_batch(id, batch.lane() == id, batch),
             (Consensus::Vouch(batches), _) => {
                 self.cx.sources.remind(id, &mut self.cx.fx);

@@ -1,7 +1,7 @@
 //! Takes in what relays bring, and what peers ask of this node as a relay.
 
 use keyturn_chain::{Ballot, ValidatorId, Vote};
-use keyturn_mempool::AHEAD_BLOCKS;
+use keyturn_mempool::{AHEAD_BLOCKS, short};
 
 use super::Replica;
 use super::check::Proposed;
@@ -62,14 +62,30 @@ impl Replica {
         self.consider(vote, proposed);
     }
 
-    pub(super) fn receive_feed(&mut self, peer: ValidatorId, feed: &Feed) {
+    pub(super) fn receive_feed(&mut self, peer: ValidatorId, mut feed: Feed) {
+        // A peer that sync has brought to the tip cannot say which batches that block has used up.
+        if let (Feed::Column { from, but }, Some(open), Some(last)) =
+            (&mut feed, &self.rounds, &self.previous)
+            && *from >= open.vote_set.height
+            && let Some(block) = last.blocks.get(&open.tip.hash)
+        {
+            but.extend(block.batches.iter().map(|named| short(named.hash)));
+        }
+        if feed == Feed::Heights {
+            // All of a validator's processes get the same feed, so a copy must not starve one that votes.
+            let since = self.open_height().back(FAR_BEHIND_BLOCKS);
+            if self.cx.peers.validator(peer).is_some_and(|link| link.voted > since) {
+                return;
+            }
+            self.announce(to(peer));
+        }
         let cx = &mut self.cx;
         let voting = Phase { step: Step::Prepare, ..Phase::default() };
         let was_direct = cx.subscribers.is_direct(peer, voting);
-        cx.subscribers.set(peer, feed, &mut cx.fx);
-        cx.sources.on_feed(peer, feed, &mut cx.fx);
+        cx.subscribers.set(peer, &feed, &mut cx.fx);
+        cx.sources.on_feed(peer, !cx.reads_new_messages(peer), &feed, &mut cx.fx);
         // A standby that takes over is no new peer while the other node's link is still open.
-        if *feed == Feed::Start {
+        if feed == Feed::Start {
             cx.clocks.greet(peer);
         }
         if matches!(feed, Feed::Own | Feed::Votes)

@@ -444,7 +444,9 @@ impl Rounds {
         let draft = self.draft.take_if(|draft| is_proposal && draft.round == phase.round);
         // A missing vote shows among the others, but nothing would show that a relay has lost a proposal.
         let is_urgent = is_proposal || self.is_straggling(&statement, cx);
-        let is_backed = |id: &_| is_urgent && !cx.subscribers.is_direct(*id, phase);
+        let is_wanted = |id: &_| is_proposal || !cx.subscribers.followers().contains(id);
+        let is_backed =
+            |id: &_| is_urgent && is_wanted(id) && !cx.subscribers.is_direct(*id, phase);
         let backups = cx.peers.validators().map(|(id, _)| id).filter(is_backed).map(to).collect();
         let hearers = cx.hearers(phase);
         cx.fx.after_sync(Waiting::Vote(Casting { request, block, hearers, backups, draft }));
