@@ -105,21 +105,23 @@ impl Body {
     pub fn contents_and_paths(&self) -> (Contents, Levels) {
         let levels = Levels::new(merkle::leaves(&self.transfers));
         let (witnesses, postings) = (self.witnesses.tree(), Tree::of(&self.postings));
-        (self.contents_with(Tree::over(&levels), witnesses, postings), levels)
+        let enclosures = self.enclosures.trees();
+        (self.contents_with(Tree::over(&levels), witnesses, enclosures, postings), levels)
     }
 
-    /// The contents, for a caller that has these three trees already.
+    /// The contents, for a caller that has these trees already.
     pub fn contents_with(
         &self,
         transfers: Tree,
         witnesses: Option<Tree>,
+        enclosures: Option<EnclosureTrees>,
         postings: Tree,
     ) -> Contents {
         Contents {
             clock_ms: self.clock_ms,
             batches: self.batches,
             witnesses,
-            enclosures: self.enclosures.trees(),
+            enclosures,
             controls: Tree::of(&self.controls),
             transfers,
             postings,

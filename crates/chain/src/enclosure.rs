@@ -73,9 +73,14 @@ impl Enclosures {
     }
 
     pub fn trees(&self) -> Option<EnclosureTrees> {
+        self.trees_with(Tree::of)
+    }
+
+    /// [`Self::trees`], for a caller that has a quicker way to hash the `envelopes`.
+    pub fn trees_with(&self, envelopes: impl Fn(&[Envelope]) -> Tree) -> Option<EnclosureTrees> {
         (!self.is_empty()).then(|| EnclosureTrees {
             deadlines: Tree::of(&self.deadlines),
-            envelopes: Tree::of(&self.envelopes),
+            envelopes: envelopes(&self.envelopes),
         })
     }
 

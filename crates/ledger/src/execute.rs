@@ -275,7 +275,7 @@ impl State {
         let (version, stretches) = (self.committee().version, Prepared::all_of(&batches));
         let controls = batches.iter().flat_map(|pre_verified| &pre_verified.batch().controls);
         let setting = Setting { round, clock_ms, controls: controls.collect() };
-        let ((results, posting_tree), (subtrees, witness_tree), enclosures, outcomes) =
+        let ((results, posting_tree), (subtrees, witness_tree), enclosed, outcomes) =
             parallel::within(count, || {
                 let jobs = stretches.iter().collect();
                 let mut rows = parallel::map_jobs(count, jobs, |it| it.row(self));
@@ -291,16 +291,24 @@ impl State {
                     results.trace.postings = postings;
                     (results, tree)
                 };
-                let list = || {
+                let enclose = || {
                     let transfers = batches.iter().flat_map(|it| &it.batch().transfers);
                     let enclosures =
                         listing::enclosures(listing::offered(transfers, &outcomes.each));
-                    (listing::trees(version, &stretches, &outcomes), enclosures)
+                    (trees::of_enclosures(&enclosures), enclosures)
                 };
-                let (concluded, (trees, enclosures)) = parallel::join(count, conclude, list);
-                (concluded, trees, enclosures, outcomes)
+                let list = || {
+                    parallel::join(
+                        count,
+                        || listing::trees(version, &stretches, &outcomes),
+                        enclose,
+                    )
+                };
+                let (concluded, (trees, enclosed)) = parallel::join(count, conclude, list);
+                (concluded, trees, enclosed, outcomes)
             });
         let Results { controls, trace: Trace { postings, logged }, effect: transition } = results;
+        let (enclosure_trees, enclosures) = enclosed;
         let body = Body {
             clock_ms,
             batches: batches_hash,
@@ -310,7 +318,12 @@ impl State {
             ..Body::default()
         };
         let execution = Execution {
-            contents: body.contents_with(subtrees.tree(), witness_tree, posting_tree),
+            contents: body.contents_with(
+                subtrees.tree(),
+                witness_tree,
+                enclosure_trees,
+                posting_tree,
+            ),
             body: Arc::new(body),
             paths: Arc::new(Levels::new(Vec::new())),
             ids: Arc::default(),
@@ -369,13 +382,13 @@ impl State {
             changes;
         let (apply, hold) =
             (|| self.accounts.apply(accounts, patch), || self.references.apply(references));
-        parallel::join(transfers, apply, hold);
+        let (open, replace) = (&mut self.holds, || parallel::join(transfers, apply, hold));
+        parallel::join(transfers, replace, || open.apply(holds));
         assert_eq!(
             supplies,
             self.accounts.holdings.supplies(),
             "only an issuer makes or destroys money"
         );
-        self.holds.apply(holds);
         self.registers = registers;
         self.summary.height = self.height().next();
         (self.log, self.supplies, self.governance, self.clock) = (log, supplies, governance, clock);
@@ -400,9 +413,11 @@ impl State {
                 self.log_after(&trace.logged),
             )
         };
-        let ((done, accounts), (references, log)) =
-            parallel::join(used.len(), change_accounts, change_references);
-        let (holds, registers) = (self.holds.change(holds), self.registers_after(books));
+        let change_others =
+            || parallel::join(used.len(), || self.holds.change(&holds), change_references);
+        let ((done, accounts), (holds, (references, log))) =
+            parallel::join(used.len(), change_accounts, change_others);
+        let registers = self.registers_after(books);
         let mut governance = self.governance.clone();
         governance.keep_quotas(quotas, account_count);
         let controls = governance.run(round, controls);

@@ -103,8 +103,9 @@ impl Hashed {
         let (paths, gists, overview) = trees::listed(&body.transfers);
         let mut ids = Vec::with_capacity(body.transfers.len());
         gists.iter().for_each(|some| ids.extend(some.iter().map(|gist| gist.id)));
-        let contents =
-            body.contents_with(Tree::over(&paths), witnesses, trees::tree(&body.postings));
+        let (enclosures, postings) =
+            (trees::of_enclosures(&body.enclosures), trees::tree(&body.postings));
+        let contents = body.contents_with(Tree::over(&paths), witnesses, enclosures, postings);
         Self { body, contents, paths, gists, overview, ids: Arc::new(ids) }
     }
 }

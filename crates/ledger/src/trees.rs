@@ -2,7 +2,7 @@
 
 use borsh::BorshSerialize;
 use keyturn_chain::merkle::{self, Levels};
-use keyturn_chain::{Outcome, Transfer, Tree};
+use keyturn_chain::{EnclosureTrees, Enclosures, Envelope, Outcome, Transfer, Tree};
 use keyturn_crypto::Hash;
 
 use crate::clear::Gist;
@@ -72,6 +72,17 @@ fn each_chunk<T: Sync, U: Send>(items: &[T], map: impl Fn(&[T]) -> U + Sync + Se
 pub fn tree<T: BorshSerialize + Sync>(items: &[T]) -> Tree {
     let roots = each_chunk(items, |some| Levels::new(merkle::leaves(some)).root());
     Tree { size: items.len() as u32, root: merkle::root(roots) }
+}
+
+/// [`Enclosures::trees`]. Envelopes are few and long, so cores share them in short lists.
+pub fn of_enclosures(enclosures: &Enclosures) -> Option<EnclosureTrees> {
+    const ENVELOPES_A_JOB: usize = 64;
+    let letters = enclosures.envelopes.iter().map(|it| it.letters.len()).sum();
+    enclosures.trees_with(|envelopes| {
+        let jobs = envelopes.chunks(ENVELOPES_A_JOB).collect();
+        let leaves = parallel::map_jobs(letters, jobs, |some: &[Envelope]| merkle::leaves(some));
+        Subtrees::over(&leaves).tree()
+    })
 }
 
 #[cfg(test)]

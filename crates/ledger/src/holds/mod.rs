@@ -4,7 +4,7 @@ mod pending;
 mod room;
 mod slots;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
@@ -12,7 +12,7 @@ use keyturn_chain::{
     AccountId, AssetId, Height, Hold, HoldProof, Reference, StateSummary, TransferId,
 };
 use keyturn_crypto::{Hash, Rule};
-pub(crate) use pending::Pending;
+pub(crate) use pending::{Pending, Written};
 use room::Group;
 pub(crate) use room::Room;
 pub(crate) use slots::{Page, SlotChunks, Slots};
@@ -70,8 +70,10 @@ impl Holds {
         room.takes(sender, |group| self.count(group))
     }
 
-    pub fn change(&self, written: BTreeMap<u32, Option<Hold>>) -> Change {
-        Change { slots: self.slots.with(&written), written: written.into_keys().collect() }
+    pub fn change(&self, written: &Written) -> Change {
+        let in_order = written.in_order();
+        let written = in_order.iter().map(|(slot, _)| *slot).collect();
+        Change { slots: self.slots.with(&in_order), written }
     }
 
     pub fn apply(&mut self, Change { slots, written }: Change) {

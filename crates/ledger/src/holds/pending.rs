@@ -1,15 +1,40 @@
 //! The holds as a block's transfers so far leave them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use hashbrown::HashMap;
 use keyturn_chain::{AccountId, Height, Hold, Reference};
 
 use super::{Group, Holds, Room};
 
+/// The slots that a block has changed. A hold is long, so it stays where it was first put.
+#[derive(Default)]
+pub struct Written {
+    places: HashMap<u32, u32>,
+    holds: Vec<Option<Hold>>,
+}
+
+impl Written {
+    fn get(&self, slot: u32) -> Option<&Option<Hold>> {
+        self.places.get(&slot).map(|place| &self.holds[*place as usize])
+    }
+
+    fn insert(&mut self, slot: u32, hold: Option<Hold>) {
+        self.places.insert(slot, self.holds.len() as u32);
+        self.holds.push(hold);
+    }
+
+    pub(super) fn in_order(&self) -> Vec<(u32, &Option<Hold>)> {
+        let each = self.places.iter().map(|(slot, place)| (*slot, &self.holds[*place as usize]));
+        let mut all = Vec::from_iter(each);
+        all.sort_unstable_by_key(|(slot, _)| *slot);
+        all
+    }
+}
+
 pub struct Pending<'a> {
     before: &'a Holds,
-    pub written: BTreeMap<u32, Option<Hold>>,
+    pub written: Written,
     /// The last slot that each new hold's name was given.
     added: HashMap<(AccountId, Reference), u32>,
     /// Of the groups that this block has changed.
@@ -32,7 +57,7 @@ impl<'a> Pending<'a> {
     pub fn find(&self, name: (AccountId, Reference)) -> Option<(u32, Hold)> {
         let slot = *self.added.get(&name).or_else(|| self.before.indexes.by_name.get(&name))?;
         let hold =
-            self.written.get(&slot).map_or_else(|| self.before.slots.get(slot), Option::as_ref);
+            self.written.get(slot).map_or_else(|| self.before.slots.get(slot), Option::as_ref);
         hold.filter(|hold| hold.pledge.name() == name).map(|hold| (slot, hold.clone()))
     }
 
@@ -66,9 +91,8 @@ impl<'a> Pending<'a> {
     /// order. None of those is new.
     pub fn due(&self, height: Height, earliest_ms: u64, most: usize) -> Vec<(u32, Hold)> {
         let Holds { indexes, slots } = self.before;
-        let open = |slot: u32| {
-            Some((slot, slots.get(slot).filter(|_| !self.written.contains_key(&slot))?))
-        };
+        let open =
+            |slot: u32| Some((slot, slots.get(slot).filter(|_| self.written.get(slot).is_none())?));
         let by_height = indexes.untils.range(..=(height, u32::MAX)).filter_map(|it| open(it.1));
         let by_time = indexes.deadlines.range(..(earliest_ms, 0)).filter_map(|it| open(it.1));
         let due = by_height.chain(by_time.filter(|(_, hold)| hold.until > height));

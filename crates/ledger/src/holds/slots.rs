@@ -8,7 +8,10 @@ use keyturn_chain::merkle::{self, Levels};
 use keyturn_chain::{Hold, Tree, decode, encode};
 use keyturn_crypto::Hash;
 
+use crate::parallel;
+
 const PAGE_SLOTS: usize = 64;
+const PAGES_A_JOB: usize = parallel::ITEMS_A_JOB / PAGE_SLOTS;
 /// A power of two, so that each chunk of a snapshot lies under one node.
 const CHUNK_PAGES: usize = 64;
 const CHUNK_SLOTS: usize = CHUNK_PAGES * PAGE_SLOTS;
@@ -75,23 +78,36 @@ impl Slots {
         }
     }
 
-    /// These slots with some `written`. Pages are added as those need.
-    pub fn with(&self, written: &BTreeMap<u32, Option<Hold>>) -> Self {
+    /// These slots with some `written`, which are in order. Pages are added as those need.
+    pub fn with(&self, written: &[(u32, &Option<Hold>)]) -> Self {
         static EMPTY: LazyLock<Arc<Page>> =
             LazyLock::new(|| Page::new(&[const { None }; PAGE_SLOTS]));
-        let Some((&last, _)) = written.last_key_value() else { return self.clone() };
+        let Some(&(last, _)) = written.last() else { return self.clone() };
         let (mut pages, mut roots) = (self.pages.to_vec(), self.top.level(0).to_vec());
         pages.resize(pages.len().max(locate(last).0 + 1), EMPTY.clone());
         // Slots are taken in order, so each new page is written.
         roots.resize(pages.len(), Hash::default());
-        let each = Vec::from_iter(written.iter().zip(merkle::leaves(written.values())));
-        for some in each.chunk_by(|((a, _), _), ((b, _), _)| locate(**a).0 == locate(**b).0) {
-            let at = locate(*some[0].0.0).0;
-            let page = Arc::make_mut(&mut pages[at]);
-            for &((&slot, hold), leaf) in some {
-                (page.slots[locate(slot).1], page.leaves[locate(slot).1]) = (hold.clone(), leaf);
-            }
-            roots[at] = page.tree().root();
+        let by_page = Vec::from_iter(written.chunk_by(|a, b| locate(a.0).0 == locate(b.0).0));
+        let rewrite = |some: &[&[(u32, &Option<Hold>)]]| {
+            let mut leaves = merkle::leaves(some.concat().iter().map(|it| it.1)).into_iter();
+            let new = Vec::from_iter(some.iter().map(|written| {
+                let at = locate(written[0].0).0;
+                let mut page = pages[at].clone();
+                let Page { slots, leaves: own } = Arc::make_mut(&mut page);
+                for (&(slot, hold), leaf) in written.iter().zip(&mut leaves) {
+                    (slots[locate(slot).1], own[locate(slot).1]) = (hold.clone(), leaf);
+                }
+                (at, page)
+            }));
+            // Side by side, the pages fill the accelerator's lanes up to their roots.
+            let leaves = Vec::from_iter(new.iter().map(|(_, page)| &page.leaves[..])).concat();
+            let roots = (0..PAGE_SLOTS.ilog2()).fold(leaves, |level, _| merkle::parents(&level));
+            Vec::from_iter(new.into_iter().zip(roots))
+        };
+        let jobs = by_page.chunks(PAGES_A_JOB).collect();
+        let new = parallel::map_jobs(by_page.len() * PAGE_SLOTS, jobs, rewrite);
+        for ((at, page), root) in new.into_iter().flatten() {
+            (pages[at], roots[at]) = (page, root);
         }
         Self { pages: pages.into(), top: Levels::new(roots).into() }
     }

@@ -19,9 +19,7 @@ mod touched;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use keyturn_chain::{
-    Amount, AssetId, Body, Hold, LogEntry, LogKey, Outcome, Posting, Reason, Transfer,
-};
+use keyturn_chain::{Amount, AssetId, Body, LogEntry, LogKey, Outcome, Posting, Reason, Transfer};
 use keyturn_crypto::Rule;
 use keyturn_governance::Quotas;
 
@@ -30,6 +28,7 @@ pub use self::members::Row;
 use self::settlement::{Decided, Settlement};
 use crate::accounts::Record;
 use crate::clear::Gist;
+use crate::holds::Written;
 use crate::registers::Book;
 use crate::rules::Rules;
 use crate::{State, parallel};
@@ -87,7 +86,7 @@ pub struct Writes {
     pub account_count: u32,
     pub supplies: Vec<Amount>,
     /// The slots of holds that have changed.
-    pub holds: BTreeMap<u32, Option<Hold>>,
+    pub holds: Written,
     /// The registers that may have.
     pub books: BTreeMap<AssetId, Book>,
     /// The times that the block could have with the same outcomes.
