@@ -1,13 +1,13 @@
 //! What a run signs and sends, and what it makes of the answers.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use keyturn_api::ErrorCode;
 use keyturn_chain::{Height, Life, Order, Reference};
 use keyturn_crypto::Rule;
 
 use super::judging::Evidence;
-use super::{Check, Coverage, Doubt, Goal, Run, SignedOrder, State, View, Wait};
+use super::{Check, ClaimStage, Coverage, Doubt, Goal, Run, SignedOrder, State, View, Wait};
 use crate::record::Sent;
 use crate::{Dating, Error, Paid, Payment, Record};
 
@@ -62,8 +62,8 @@ pub(super) struct Sending {
     /// How many payments are under way, and how many claims.
     payments: usize,
     claims: usize,
-    /// The places whose claims are made. They go on together, so that they share a signature again.
-    claimed: Vec<usize>,
+    /// By place, the claims that have ended and are not weighed yet.
+    ended_claims: BTreeMap<usize, (Reference, Ending)>,
     /// How many of the signed orders it has dealt with.
     given: usize,
     /// Whether the checks have been made again since its last attempt.
@@ -176,7 +176,8 @@ impl Run<'_> {
     fn note_sending(&mut self, Member { place, claim }: Member, last_valid: Height) {
         if claim.is_some() {
             self.sending.claims += 1;
-            return self.set(place, State::Claiming);
+            self.marks[place].claim = ClaimStage::Sent;
+            return self.check_after(place, Check::Claim);
         }
         self.sending.payments += 1;
         self.sending.sent_until.insert(last_valid);
@@ -280,11 +281,27 @@ impl Run<'_> {
     }
 
     fn end_claim(&mut self, place: usize, reference: Reference, ending: Ending) {
+        self.sending.ended_claims.insert(place, (reference, ending));
+        self.sending.claims -= 1;
+        if self.sending.claims == 0 {
+            let places = Vec::from_iter(self.sending.ended_claims.keys().copied());
+            places.into_iter().for_each(|place| self.weigh_claim(place));
+        }
+    }
+
+    /// Does nothing unless the payment at `place` waits only for its claim, and no claim is under way. So
+    /// payments go on together, and share a signature again.
+    pub(super) fn weigh_claim(&mut self, place: usize) {
+        if self.sending.claims > 0 || !matches!(self.states[place], State::Claiming) {
+            return;
+        }
+        let Some((reference, ending)) = self.sending.ended_claims.remove(&place) else { return };
         let seen = |record| Evidence::after(Check::Claim, vec![Sent { reference, record }.into()]);
+        self.marks[place].claim = ClaimStage::Weighed;
         match ending {
-            Ending::Committed(_) => self.sending.claimed.push(place),
+            Ending::Committed(_) => self.check_after(place, Check::Claimed),
             Ending::Logged(sent) if sent.is_claim(self.sender.id()) => {
-                self.sending.claimed.push(place)
+                self.check_after(place, Check::Claimed)
             }
             Ending::Rival(first, order) if order.details.created.is_some() => {
                 let created = Some(Dating::of(order.details.created));
@@ -295,12 +312,9 @@ impl Run<'_> {
                 self.weigh(place, seen(record));
             }
             Ending::Refused(cause) if !self.is_outdated(&cause) => self.refuse(place, cause),
-            Ending::Refused(_) | Ending::Lapsed => self.lapse(place),
-        }
-        self.sending.claims -= 1;
-        if self.sending.claims == 0 {
-            for place in std::mem::take(&mut self.sending.claimed) {
-                self.check_after(place, Check::Claim);
+            Ending::Refused(_) | Ending::Lapsed => {
+                self.marks[place].claim = ClaimStage::Unsent;
+                self.lapse(place);
             }
         }
     }

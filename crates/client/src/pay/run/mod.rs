@@ -94,17 +94,20 @@ enum Check {
     Floor,
     /// The chain would pay a retry that has another `created` (journal/bugs/dated-retry-paid-twice.md).
     Reuse,
-    /// A transaction takes the spelling of its own message (journal/claims-of-transactions.md).
+    /// A transaction takes the spelling of its own message (journal/claims-of-transactions.md). The next checks
+    /// are made while that claim is under way, so that the transaction can make the block after it.
     Claim,
     /// To the chain each spelling of a name is a reference of its own (journal/one-name-for-a-payment.md).
     Spellings,
     /// A name with a BIC has too many to ask for. If the account has used a rare one, the checks begin again with it.
     RareSpellings,
+    /// The claim has had its outcome.
+    Claimed,
     /// A misspelt text makes no new payment.
     Misspelt,
 }
 
-const CHECKS: [Check; 8] = [
+const CHECKS: [Check; 9] = [
     Check::Earlier,
     Check::Fate,
     Check::Floor,
@@ -112,6 +115,7 @@ const CHECKS: [Check; 8] = [
     Check::Claim,
     Check::Spellings,
     Check::RareSpellings,
+    Check::Claimed,
     Check::Misspelt,
 ];
 
@@ -125,7 +129,7 @@ enum State {
     Doubted(Box<Doubt>),
     /// Its claim is to be signed.
     Claimable,
-    /// Its claim is under way, or waits for the others that are.
+    /// It waits only for its claim, or for the other claims that are under way.
     Claiming,
     /// It has passed every check.
     Cleared,
@@ -205,8 +209,17 @@ struct Marks {
     has_passed: bool,
     is_looked_up: bool,
     was_sent: bool,
+    claim: ClaimStage,
     /// Whether its outcome is under another spelling, which does not hold its own reference.
     is_under_former: bool,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+enum ClaimStage {
+    #[default]
+    Unsent,
+    Sent,
+    Weighed,
 }
 
 pub(super) struct Run<'a> {
@@ -277,6 +290,7 @@ impl<'a> Run<'a> {
         let state = due.find_map(|check| self.state_for(place, check)).unwrap_or(State::Cleared);
         self.marks[place].has_passed |= matches!(state, State::Cleared);
         self.set(place, state);
+        self.weigh_claim(place);
     }
 
     fn check_after(&mut self, place: usize, passed: Check) {
@@ -299,15 +313,17 @@ impl<'a> Run<'a> {
             _ if marks.has_passed => None,
             Check::Earlier => waits(Wait::Earlier, self.sender.account.sent().count > 0),
             Check::Fate => waits(Wait::Fate, !matches!(goal, Goal::Share { .. } | Goal::List)),
-            Check::Claim | Check::RareSpellings if self.rare.contains_key(&place) => None,
+            Check::Claim if marks.claim != ClaimStage::Unsent => None,
             Check::Claim => self.claim(place).map(|_| State::Claimable),
             Check::Spellings => {
                 waits(Wait::Spellings, !marks.is_looked_up && self.has_spellings(place))
             }
+            Check::RareSpellings if self.rare.contains_key(&place) => None,
             Check::RareSpellings => {
                 let is_old = self.setup.first_version < ProtocolVersion::V7;
                 waits(Wait::RareSpellings, is_old && !marks.is_looked_up && name.has_bic())
             }
+            Check::Claimed => (marks.claim == ClaimStage::Sent).then_some(State::Claiming),
             Check::Misspelt => {
                 let right = name.text().filter(|_| !is_signed)?.right_spelling()?;
                 Some(State::Doubted(Doubt::Misspelt(right).into()))

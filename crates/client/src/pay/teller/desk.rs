@@ -6,7 +6,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 use keyturn_chain::{AccountId, Action, Height, Order};
-use keyturn_crypto::ProtocolVersion;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell, oneshot};
 use tokio::task::JoinSet;
@@ -15,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::calls::{Calls, Counts, Job};
 use super::pace::{Pace, Queue};
 use crate::log::Sender;
-use crate::past::{Currency, Sieve};
+use crate::past::Sieve;
 use crate::pay::asking::{Asking, Source};
 use crate::pay::run::{Goal, Run};
 use crate::pay::shell::{Keys, Outlet};
@@ -221,20 +220,7 @@ impl Desk {
             Action::Accept(pledge) => job.may_join && holds.insert(pledge.name()),
             _ => false,
         }));
-        // Transactions then find the index new enough, and make the block after their claims.
-        let claims =
-            |job: &Job| job.payment.name.as_transaction().is_some_and(|it| it.claim.is_some());
-        let has_claims =
-            light.end_of_orders_before(ProtocolVersion::V7).is_none() && jobs.iter().any(claims);
-        let renew = async {
-            if has_claims {
-                drop(
-                    Box::pin(light.index_of(sender).lasting_among(&[], Currency::present())).await,
-                );
-            }
-        };
         tokio::join!(
-            renew,
             self.see_through(joined, Some(sender), true),
             self.see_through(jobs, Some(sender), false),
             self.see_through(unusual, None, false),
