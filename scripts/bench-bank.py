@@ -3,33 +3,22 @@
 
 import argparse
 import http.client
-import json
 import os
 import re
 import statistics
 import subprocess
 import threading
 import time
-import urllib.request
 import uuid
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import Any
 
-TRANSFER = Path(__file__).resolve().parents[1] / "crates/iso20022/tests/iso20022/transfer.xml"
+from localnet import TRANSACTION, Localnet, pacs_008, scratch_network
+
 ROWS_A_FILE = 500_000
-
-
-def keyturn(words: str, **environment: str) -> Any:
-    command, settings = ["keyturn", "--json", *words.split()], os.environ | environment
-    done = subprocess.run(command, capture_output=True, env=settings, check=False)
-    if done.returncode:
-        raise SystemExit(f"{words}: {done.stdout.decode():.500}")
-    return json.loads(done.stdout)
 
 
 def report(name: str, job: Callable[[], object], runs: int) -> None:
@@ -44,38 +33,43 @@ def report(name: str, job: Callable[[], object], runs: int) -> None:
     print(f"{name}: {figures} in {runs} runs, at a load of {os.getloadavg()[0]:.0f}", flush=True)
 
 
-def pay(options: str = "", **environment: str) -> None:
-    keyturn(f"transfer --from bank --to test:1 {fresh()} {options}", **environment)
+def pay(net: Localnet, *options: str, sender: str = "bank", **environment: str) -> None:
+    net.run("transfer", *fresh(sender), *options, **environment)
 
 
-def fresh() -> str:
-    return f"--amount 1 --reference {uuid.uuid4()}"
+def fresh(sender: str = "bank") -> list[str]:
+    return [f"--from={sender}", "--to=test:1", "--amount=1", f"--reference={uuid.uuid4()}"]
 
 
-def after_orders(count: int) -> None:
+def after_orders(net: Localnet, count: int) -> None:
     """A cold start has a wallet with nothing but its keys, on a machine that remembers nothing."""
 
     def cold_start() -> None:
         with TemporaryDirectory() as bare:
-            subprocess.run(["cp", "-a", "bank/keys", "bank/account.json", bare], check=True)
-            keyturn(f"transfer --from {bare} --to test:1 {fresh()}", XDG_STATE_HOME=f"{bare}/state")
+            copy = ["cp", "-a", "bank/keys", "bank/account.json", bare]
+            subprocess.run(copy, cwd=net.directory, check=True)
+            pay(net, sender=bare, XDG_STATE_HOME=f"{bare}/state")
 
     def draft() -> None:
-        keyturn(f"payment draft --from bank --to test:1 {fresh()} --out draft.json")
-        keyturn("payment sign draft.json --from bank --offline --out draft.json")
+        net.run("payment", "draft", *fresh(), "--out=draft.json")
+        net.run("payment", "sign", "draft.json", "--from=bank", "--offline", "--out=draft.json")
 
     def measure(made: int) -> None:
-        for name, job in (("payment", pay), ("cold start", cold_start), ("draft", draft)):
+        for name, job in (
+            ("payment", partial(pay, net)),
+            ("cold start", cold_start),
+            ("draft", draft),
+        ):
             report(f"{name} after {made} orders", job, 10)
 
     measure(0)
-    shop = keyturn("account show test:1")["id"]
+    shop = net.run("account", "show", "test:1")["id"]
     for first in range(0, count, ROWS_A_FILE):
         numbers = range(first, min(count, first + ROWS_A_FILE))
-        Path("rows.csv").write_text(
+        (net.directory / "rows.csv").write_text(
             "to,amount,reference\n" + "".join(f"{shop},1,PAY-{it}\n" for it in numbers)
         )
-        keyturn("pay rows.csv --from bank")
+        net.run("pay", "rows.csv", "--from=bank")
     measure(count)
 
 
@@ -114,65 +108,36 @@ class Liar(BaseHTTPRequestHandler):
 LIES: dict[object, tuple[str, str]] = {}
 
 
-def beside_a_liar() -> None:
-    nodes = [it["api"] for it in json.loads(Path("net/network.json").read_text())["validators"]]
+def beside_a_liar(net: Localnet) -> None:
     for lie in ("is honest", "forges", "denies all", "is silent"):
         server = ThreadingHTTPServer(("127.0.0.1", 0), Liar)
-        LIES[server] = lie, nodes[0]
+        LIES[server] = lie, net.urls[0]
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        named = ",".join([f"http://127.0.0.1:{server.server_port}", *nodes[1:]])
-        report(f"payment if one node {lie}", partial(pay, f"--node {named}"), 20)
+        named = ",".join([f"http://127.0.0.1:{server.server_port}", *net.urls[1:]])
+        report(f"payment if one node {lie}", partial(pay, net, f"--node={named}"), 20)
 
 
-@contextmanager
-def gateway(port: int) -> Iterator[Callable[[str, bytes | None], bytes]]:
-    def call(path: str, body: bytes | None) -> bytes:
-        token = Path("token").read_text().strip()
-        headers = {"Authorization": f"Bearer {token}", "Accept": "application/xml"}
-        request = urllib.request.Request(f"http://127.0.0.1:{port}{path}", body, headers)
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as answer:
-            return bytes(answer.read())
-
-    Path("agents.csv").write_text(
-        f"agent,account\nBBBBFRPP,{keyturn('account show test:1')['id']}\n"
-    )
-    options = f"--listen 127.0.0.1:{port} --token-file token --currency EUR --directory agents.csv"
-    with subprocess.Popen(["keyturn", "gateway", "--from", "bank", *options.split()]) as process:
-        try:
-            while process.poll() is None:
-                time.sleep(0.2)
-                with suppress(OSError):
-                    call("/readyz", None)
-                    break
-            yield call
-        finally:
-            process.terminate()
-
-
-def messages(port: int) -> None:
-    head, one, tail = re.split(
-        "(<CdtTrfTxInf>.*</CdtTrfTxInf>)", TRANSFER.read_text(), flags=re.DOTALL
-    )
-
+def messages(net: Localnet, port: int) -> None:
     def transfer(texts: list[bytes], count: int) -> None:
-        if call("/v1/iso20022", texts.pop()).count(b">ACSC<") != count:
+        if gateway.call("/v1/iso20022", texts.pop()).count(b">ACSC<") != count:
             raise SystemExit("a transaction was not paid")
 
     def statement(path: str, count: int) -> None:
-        if call(path, None).count(b"<Ntry>") != count:
+        if gateway.call(path).count(b"<Ntry>") != count:
             raise SystemExit("the statement lacks an entry")
 
     def message(count: int) -> bytes:
-        each = (re.sub("<UETR>[^<]*", f"<UETR>{uuid.uuid4()}", one) for _ in range(count))
-        return (head.replace("<NbOfTxs>1<", f"<NbOfTxs>{count}<") + "".join(each) + tail).encode()
+        uetrs = (f"<UETR>{uuid.uuid4()}" for _ in range(count))
+        return pacs_008(re.sub("<UETR>[^<]*", it, TRANSACTION) for it in uetrs)
 
-    with gateway(port) as call:
+    with net.gateway(port) as gateway:
         for count in (1, 100, 10_000):
-            first, texts = keyturn("account show bank")["height"] + 1, [*map(message, [count] * 9)]
+            first = net.run("account", "show", "bank")["height"] + 1
+            texts = [*map(message, [count] * 9)]
             name = f"pacs.008 of {count} transactions, {len(texts[0])} bytes"
             report(name, partial(transfer, texts, count), len(texts))
             path = f"/v1/statement?from={first}"
-            name = f"camt.053 of {9 * count} entries, {len(call(path, None))} bytes"
+            name = f"camt.053 of {9 * count} entries, {len(gateway.call(path))} bytes"
             report(name, partial(statement, path, 9 * count), 5)
 
 
@@ -183,22 +148,15 @@ def main() -> None:
     parser.add_argument("--validators", type=int, default=4)
     parser.add_argument("--port", type=int, default=7650, help="the gateway's")
     args = parser.parse_args()
-    with TemporaryDirectory() as scratch:
-        os.chdir(scratch)
-        os.environ.update(XDG_STATE_HOME=scratch, KEYTURN_NETWORK="net/network.json")
-        try:
-            keyturn(f"localnet up --dir net --validators {args.validators}")
-            keyturn("account new bank --suite lattice")
-            keyturn("member key --from bank --no-publish")
-            keyturn("account open bank --from test:0 --amount 900000000")
-            jobs: dict[str, Callable[[], None]] = {
-                "orders": partial(after_orders, args.orders),
-                "liar": beside_a_liar,
-                "iso20022": partial(messages, args.port),
-            }
-            jobs[args.job]()
-        finally:
-            keyturn("localnet down --dir net")
+    with scratch_network(f"--validators={args.validators}") as net:
+        net.run("account", "new", "bank", "--suite=lattice")
+        net.run("account", "open", "bank", "--from=test:0", "--amount=900000000")
+        jobs: dict[str, Callable[[], None]] = {
+            "orders": partial(after_orders, net, args.orders),
+            "liar": partial(beside_a_liar, net),
+            "iso20022": partial(messages, net, args.port),
+        }
+        jobs[args.job]()
 
 
 if __name__ == "__main__":

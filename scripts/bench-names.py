@@ -10,26 +10,29 @@ import asyncio
 import json
 import os
 import re
-import signal
 import subprocess
-import sys
 import time
-import urllib.request
 import uuid
 from collections import Counter
-from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from multiprocessing import Process
 from pathlib import Path
-from tempfile import TemporaryDirectory
 from typing import Any
 
-REPOSITORY = Path(__file__).resolve().parents[1]
-TRANSFER = (REPOSITORY / "crates/iso20022/tests/iso20022/transfer.xml").read_text()
-HEAD, ONE, TAIL = re.split("(<CdtTrfTxInf>.*</CdtTrfTxInf>)", TRANSFER, flags=re.DOTALL)
-ONE = ONE.replace("12.50", "0.01")
+from localnet import (
+    RELEASE,
+    REPOSITORY,
+    TRANSACTION,
+    Gateway,
+    Localnet,
+    cpu_s,
+    pacs_008,
+    scratch_network,
+)
+
+ONE = TRANSACTION.replace("12.50", "0.01")
 UETR = "<UETR>3f2b8c1e-7a45-4d09-9b6e-000000000001</UETR>"
 # What stands before a JSON payment's own part of its reference.
 PREFIXES = {"uuid": "", "slash": "inv/", "bic": "AAAADEFFXXX/"}
@@ -39,8 +42,7 @@ CALLERS, PATIENCE_S, SLOW_S = 2, 40, 0.4
 
 @dataclass(frozen=True)
 class Load:
-    port: int
-    token: str
+    gateway: Gateway
     receiver: str
     kind: str
     per_message: int
@@ -51,16 +53,11 @@ class Load:
             name = PREFIXES[self.kind] + os.urandom(16).hex()
             fields: dict[str, object] = {"reference": name, "to": self.receiver, "amount": "1"}
             fields |= {"created": int(time.time() * 1000)} if self.is_dated else {}
-            path, body = "payments", json.dumps(fields)
+            path, body = "payments", json.dumps(fields).encode()
         else:
-            head = HEAD.replace("<NbOfTxs>1<", f"<NbOfTxs>{self.per_message}<")
-            each = (self._transaction() for _ in range(self.per_message))
-            path, body = "iso20022", head + "".join(each) + TAIL
-        data = body.encode()
-        head = (
-            f"POST /v1/{path} HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer {self.token}\r\n"
-        )
-        return f"{head}Content-Length: {len(data)}\r\n\r\n".encode() + data
+            path, body = "iso20022", pacs_008(self._transaction() for _ in range(self.per_message))
+        head = f"POST /v1/{path} HTTP/1.1\r\nHost: gateway\r\nContent-Length: {len(body)}\r\n"
+        return f"{head}Authorization: Bearer {self.gateway.token}\r\n\r\n".encode() + body
 
     def _transaction(self) -> str:
         if self.kind == "uetr":
@@ -97,7 +94,8 @@ async def call(load: Load, rate: float, seconds: float) -> list[tuple[float, str
     requests = [load.request() for _ in range(int(rate * seconds))]
 
     async def connect() -> Link:
-        return (await loop.create_connection(lambda: Link(idle, ends), "127.0.0.1", load.port))[1]
+        port = load.gateway.port
+        return (await loop.create_connection(lambda: Link(idle, ends), "127.0.0.1", port))[1]
 
     idle += [await connect() for _ in range(int(rate * 1.6))]
     start = time.time()
@@ -118,45 +116,30 @@ def run_caller(load: Load, rate: float, seconds: float) -> list[tuple[float, str
     return asyncio.run(call(load, rate, seconds))
 
 
-def keyturn(words: str, program: str = "keyturn") -> Any:
-    done = subprocess.run([program, "--json", *words.split()], capture_output=True, check=False)
-    if done.returncode:
-        raise SystemExit(f"{words}: {done.stdout.decode():.500}")
-    return json.loads(done.stdout)
-
-
-@contextmanager
-def running(command: str) -> Iterator[subprocess.Popen[bytes]]:
-    with open("log", "a") as log, subprocess.Popen(command.split(), stdout=log, stderr=log) as it:
-        try:
-            yield it
-        finally:
-            it.kill()
-
-
-def proxy(stack: ExitStack, node: str, port: int) -> str:
+def proxy(stack: ExitStack, net: Localnet, node: str, port: int) -> str:
     """Starts deploy/nginx.conf before `node`, and gives its URL."""
 
     def openssl(words: str) -> str:
-        return subprocess.check_output(["openssl", *words.split()], stderr=subprocess.PIPE).decode()
+        command = ["openssl", *words.split()]
+        return subprocess.check_output(command, cwd=here, stderr=subprocess.PIPE).decode()
 
+    here = net.directory
     new = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
     openssl(f"{new} -subj /CN=ca -keyout ca.key -out ca.pem")
     openssl(
         f"{new} -subj /CN=node -CA ca.pem -CAkey ca.key -keyout key.pem -out certificate.pem "
         "-addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
     )
-    os.environ["SSL_CERT_FILE"] = os.path.abspath("ca.pem")
-    Path("users").write_text("bank:" + openssl("passwd -apr1 sesame"))
-    site = (REPOSITORY / "deploy/nginx.conf").read_text().replace("/etc/keyturn/proxy", os.getcwd())
+    (here / "users").write_text("bank:" + openssl("passwd -apr1 sesame"))
+    site = (REPOSITORY / "deploy/nginx.conf").read_text().replace("/etc/keyturn/proxy", str(here))
     site = site.replace("127.0.0.1:7601", node.removeprefix("http://").rstrip("/"))
     site = site.replace("listen 443", f"listen 127.0.0.1:{port}")
     parts = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
     places = "".join(f"{it}_temp_path {it};" for it in parts)
-    Path("nginx.conf").write_text(
+    (here / "nginx.conf").write_text(
         f"daemon off; master_process off; pid pid; events {{}} http {{ access_log off; {places}\n{site}}}"
     )
-    stack.enter_context(running(f"nginx -p {os.getcwd()} -c nginx.conf -e nginx.log"))
+    stack.enter_context(net.beside("nginx", "-p", here, "-c", "nginx.conf", "-e", "nginx.log"))
     return f"https://bank:sesame@127.0.0.1:{port}"
 
 
@@ -184,47 +167,34 @@ def relay_slowly(node: str, port: int) -> None:
     asyncio.run(listen())
 
 
-def start_network(args: argparse.Namespace, stack: ExitStack) -> list[str]:
-    """Gives the URLs by which the gateway reaches it. Its epochs are too short to limit an account."""
-    stack.callback(keyturn, "localnet down --dir net")
-    shape = f"--validators {args.validators} --accounts 4 --base-port {args.base_port}"
-    version, program = (5, os.environ["KEYTURN_RELEASE_0_4"]) if args.upgraded else (6, "keyturn")
-    keyturn(f"localnet up --dir net {shape} --protocol-version {version}", program)
-    nodes = [it["api"] for it in json.loads(Path("net/network.json").read_text())["validators"]]
-    if args.upgraded:
-        proposal = keyturn("schedule propose --home net/node0 --protocol-version 6")["proposal"]
-        for node in range(1, args.validators):
-            keyturn(f"schedule approve --home net/node{node} --proposal {proposal}")
-        keyturn(f"schedule wait --node {nodes[0]} --proposal {proposal}")
-        keyturn("localnet down --dir net")
-        keyturn("localnet up --dir net")
+def ways_to(net: Localnet, args: argparse.Namespace, stack: ExitStack) -> list[str]:
+    """The URLs by which the gateway reaches it."""
+    nodes = [*net.urls]
     if args.slow_node:
         (relay := Process(target=relay_slowly, args=(nodes[0], args.base_port + 92))).start()
         stack.callback(relay.kill)
         nodes[0] = f"http://127.0.0.1:{args.base_port + 92}"
-    return [proxy(stack, nodes[-1], args.base_port + 91)] if args.proxy else nodes
+    return [proxy(stack, net, nodes[-1], args.base_port + 91)] if args.proxy else nodes
 
 
-def processor_s(pid: int) -> float:
-    ticks = Path(f"/proc/{pid}/stat").read_text().split()[13:15]
-    return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+def measure(args: argparse.Namespace, net: Localnet, load: Load) -> None:
+    def received() -> int:
+        return int(net.run("account", "show", "test:1")["balance"])
 
-
-def measure(args: argparse.Namespace, load: Load, gateway: int) -> None:
-    size = 1 if load.kind in PREFIXES else load.per_message
-    balance, busy = int(keyturn("account show test:1")["balance"]), processor_s(gateway)
+    size, process = (
+        1 if load.kind in PREFIXES else load.per_message,
+        Path(f"/proc/{load.gateway.pid}"),
+    )
+    balance, busy = received(), cpu_s(process)
     with ProcessPoolExecutor(CALLERS) as pool:
         share = (load, args.rate / size / CALLERS, args.seconds)
         calls = [pool.submit(run_caller, *share) for _ in range(CALLERS)]
         ends = sorted(end for it in calls for end in it.result())
-    moved, paid = (
-        int(keyturn("account show test:1")["balance"]) - balance,
-        sum(it[2] for it in ends),
-    )
+    moved, paid = received() - balance, sum(it[2] for it in ends)
     p50, p99 = (ends[int(len(ends) * it)][0] for it in (0.5, 0.99))
     print(
         f"{load.kind:5} {paid} of {len(ends) * size} paid, {moved} moved; p50 {p50:.2f} s, p99 {p99:.2f} s; "
-        f"{(processor_s(gateway) - busy) / args.seconds:.1f} cores; {dict(Counter(it[1] for it in ends))}",
+        f"{(cpu_s(process) - busy) / args.seconds:.1f} cores; {dict(Counter(it[1] for it in ends))}",
         flush=True,
     )
 
@@ -236,6 +206,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=15, help="for each kind")
     parser.add_argument("--per-message", type=int, default=1, help="transactions in a pacs.008")
     parser.add_argument("--validators", type=int, default=4)
+    parser.add_argument("--protocol-version", type=int, default=6, help="unless it is --upgraded")
     parser.add_argument("--dated", action="store_true", help="pay from a dated account")
     parser.add_argument(
         "--upgraded",
@@ -246,36 +217,26 @@ def main() -> None:
     parser.add_argument("--proxy", action="store_true", help="reach one node, through nginx")
     parser.add_argument("--base-port", type=int, default=7600, help="it takes 100 ports")
     args = parser.parse_args()
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    with TemporaryDirectory() as scratch, ExitStack() as stack:
-        os.chdir(scratch)
-        os.environ.update(XDG_STATE_HOME=scratch, KEYTURN_NETWORK="net/network.json")
-        nodes, port = ",".join(start_network(args, stack)), args.base_port + 90
-        keyturn(f"account new bank --suite classical {'--dated' * args.dated}")
-        keyturn("account open bank --from test:0 --amount 900000000")
-        keyturn("member key --from bank --no-publish")
-        receiver = keyturn("account show test:1")["id"]
-        Path("agents.csv").write_text(f"agent,account\nBBBBFRPP,{receiver}\n")
-        options = (
-            f"--listen 127.0.0.1:{port} --token-file token --currency EUR --directory agents.csv"
-        )
-        gateway = stack.enter_context(
-            running(f"keyturn gateway --from bank {options} --node {nodes}")
-        )
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        while True:
-            if gateway.poll() is not None:
-                raise SystemExit(Path("log").read_text())
-            time.sleep(0.5)
-            with suppress(OSError), direct.open(f"http://127.0.0.1:{port}/readyz"):
-                break
-        token = Path("token").read_text().strip()
+    if args.upgraded and not RELEASE:
+        parser.error("--upgraded needs release 0.4.1, in KEYTURN_RELEASE_0_4")
+    # Its epochs are too short to limit an account.
+    version, binary = (5, str(RELEASE)) if args.upgraded else (args.protocol_version, "keyturn")
+    shape = [f"--validators={args.validators}", "--accounts=4", f"--base-port={args.base_port}"]
+    shape += [f"--protocol-version={version}"]
+    with scratch_network(*shape, binary=binary) as net, ExitStack() as stack:
+        if args.upgraded:
+            net.hand_over("keyturn")
+        nodes = "--node=" + ",".join(ways_to(net, args, stack))
+        net.run("account", "new", "bank", "--suite=classical", *["--dated"] * args.dated)
+        net.run("account", "open", "bank", "--from=test:0", "--amount=900000000")
+        trust = {"SSL_CERT_FILE": "ca.pem"} if args.proxy else {}
+        gateway = stack.enter_context(net.gateway(args.base_port + 90, nodes, **trust))
+        receiver = net.run("account", "show", "test:1")["id"]
         for kind in args.kinds:
-            measure(
-                args, Load(port, token, receiver, kind, args.per_message, args.dated), gateway.pid
-            )
+            measure(args, net, Load(gateway, receiver, kind, args.per_message, args.dated))
         if args.proxy:
-            print(f"the proxy refused {Path('nginx.log').read_text().count('limiting')} requests")
+            refused = (net.directory / "nginx.log").read_text().count("limiting")
+            print(f"the proxy refused {refused} requests")
 
 
 if __name__ == "__main__":

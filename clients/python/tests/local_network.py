@@ -2,26 +2,21 @@
 
 import json
 import os
-import subprocess
 import time
-from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager
 from pathlib import Path
-from typing import Self
 from unittest.mock import patch
 
 import httpx
 import pytest
 
 from keyturn import Client, Genesis, Wallet
+from localnet import OLDEST_LIVE, RELEASE, REPOSITORY, Localnet
 
-REPOSITORY = Path(__file__).parents[3]
 BINARY = Path(os.environ.get("KEYTURN_BIN", REPOSITORY / "target/debug/keyturn")).resolve()
-# The last release that runs protocol versions before this one.
-RELEASE, OLDEST_LIVE = os.environ.get("KEYTURN_RELEASE_0_4"), 6
 
 
-class LocalNetwork:
+class LocalNetwork(Localnet):
     """With `release`, 0.4.1 makes the network and runs its nodes and commands, until `upgrade`.
 
     It also runs the nodes of any network below protocol version 6.
@@ -38,12 +33,9 @@ class LocalNetwork:
         is_old = release or (version or OLDEST_LIVE) < OLDEST_LIVE
         if is_old and not RELEASE:
             pytest.skip("needs release 0.4.1, in KEYTURN_RELEASE_0_4")
-        self.directory, self.binary = directory, RELEASE if release else BINARY
+        super().__init__(directory, RELEASE if release else BINARY)
         self.nodes_binary = RELEASE if is_old else BINARY
-        self.run(
-            "localnet",
-            "init",
-            "--dir=net",
+        self.init(
             "--accounts=250",
             "--block-ms=100",
             "--epoch-blocks=20",
@@ -52,63 +44,12 @@ class LocalNetwork:
             *options,
         )
         self.genesis = Genesis.load(directory / "net/genesis.json")
-        validators = json.loads((directory / "net/network.json").read_bytes())["validators"]
-        self.urls = [validator["api"] for validator in validators]
-
-    def run(self, *arguments: object, **environment: str | None) -> dict:
-        done = self.attempt(*arguments, **environment)
-        assert done.returncode == 0, done.stdout + done.stderr
-        return json.loads(done.stdout)
-
-    def attempt(
-        self, *arguments: object, **environment: str | None
-    ) -> subprocess.CompletedProcess[str]:
-        usual = {"KEYTURN_NETWORK": "net/network.json", "XDG_STATE_HOME": str(self.directory)}
-        return subprocess.run(
-            [
-                self.nodes_binary if arguments[0] == "localnet" else self.binary,
-                "--json",
-                *map(str, arguments),
-            ],
-            cwd=self.directory,
-            env={name: it for name, it in (usual | environment).items() if it is not None},
-            capture_output=True,
-            text=True,
-            check=False,
-        )
 
     def run_offline(self, *arguments: object) -> dict:
         return self.run(*arguments, "--genesis=net/genesis.json", KEYTURN_NETWORK=None)
 
-    @contextmanager
-    def running(self) -> Iterator[Self]:
-        try:
-            self.localnet("up")
-            yield self
-        finally:
-            self.localnet("down")
-
-    def localnet(self, command: str, *arguments: object) -> None:
-        self.run("localnet", command, "--dir=net", "--timeout=300", *arguments)
-
-    def enact(self, *change: object) -> None:
-        homes = [f"--home=net/node{index}" for index in range(len(self.urls))]
-        proposed = self.run("schedule", "propose", homes[0], *change)
-        checked = change if change[0] == "--grant-keys" else ()
-        if homes[1:]:
-            self.run(
-                "schedule", "approve", *homes[1:], "--proposal", proposed["proposal"], *checked
-            )
-        for url in self.urls:
-            self.run("schedule", "wait", "--node", url, "--proposal", proposed["proposal"])
-
     def upgrade(self) -> None:
-        """Raises the version to 6 if it is lower. This build then runs all nodes and commands."""
-        if self.run("schedule", "show", "--node", self.urls[0])["version"] < OLDEST_LIVE:
-            self.enact(f"--protocol-version={OLDEST_LIVE}")
-        self.localnet("down")
-        self.binary = self.nodes_binary = BINARY
-        self.localnet("up")
+        self.hand_over(BINARY)
 
     def client(self, **options) -> Client:
         return Client(self.genesis, self.urls, **{"timeout_s": 300} | options)
