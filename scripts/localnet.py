@@ -39,8 +39,7 @@ class Localnet:
     def run(self, *arguments: object, **environment: str | None) -> Any:
         """The result of a command that must succeed."""
         done = self.attempt(*arguments, **environment)
-        if done.returncode:
-            raise RuntimeError(f"{arguments}: {done.stdout}{done.stderr}")
+        assert done.returncode == 0, done.stdout + done.stderr
         return json.loads(done.stdout)
 
     def attempt(

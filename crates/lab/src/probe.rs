@@ -1,34 +1,12 @@
 //! Watches processes from outside.
 
 use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use keyturn::failure::{Result, TIMEOUT, failure};
+use keyturn::failure::Result;
 use keyturn::localnet::Localnet;
 use keyturn::output::progress;
 use keyturn_api::Status;
-
-const POLL: Duration = Duration::from_millis(20);
-
-/// The first status of a running node that `is_done`. `what` completes "node 3 never ...".
-pub async fn await_status(
-    nodes: &Localnet,
-    index: usize,
-    what: &str,
-    is_done: impl Fn(&Status) -> bool,
-) -> Result<Status> {
-    let (node, process, start) = (nodes.node(index)?, nodes.process(index), Instant::now());
-    loop {
-        match node.status().await {
-            Ok(status) if is_done(&status) => return Ok(status),
-            _ if !process.is_running()? => return Err(process.exited()),
-            last if start.elapsed() > nodes.timeout => {
-                return Err(failure(TIMEOUT, format!("node {index} never {what}: {last:?}")));
-            }
-            _ => tokio::time::sleep(POLL).await,
-        }
-    }
-}
 
 /// A node whose process has just been started.
 pub struct Started<'a> {
@@ -59,7 +37,7 @@ impl<'a> Started<'a> {
         what: &str,
         is_done: impl Fn(&Status) -> bool,
     ) -> Result<(f64, Status)> {
-        let status = await_status(self.nodes, self.index, what, is_done).await?;
+        let status = self.nodes.await_status(self.index, what, is_done).await?;
         let seconds = self.at.elapsed().as_secs_f64();
         progress(format_args!("node {} {what} after {seconds:.1} s", self.index));
         Ok((seconds, status))

@@ -1,10 +1,9 @@
 //! Banks on a test network: each has a wallet, an agent in the register, a message key and a gateway.
 
 use std::fs::{self, File};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
 use std::time::Instant;
 
 use anyhow::Context;
@@ -15,6 +14,7 @@ use rayon::prelude::*;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 
+use super::killed::await_listening;
 use super::process::{last_words, wait};
 use super::{Localnet, free_ports};
 use crate::failure::{BAD_INPUT, Result, failure};
@@ -140,10 +140,7 @@ impl Localnet {
             drop(command);
             fs::write(bank.wallet.join(PID_FILE), child.id().to_string())?;
             let name = format!("the gateway of {}", bank.agent);
-            wait(&name, "start", deadline, || match child.try_wait()? {
-                Some(_) => Err(last_words(&name, &log)),
-                None => Ok(TcpStream::connect(address).is_ok()),
-            })
+            await_listening(&mut child, (&name, address), deadline, || last_words(&name, &log))
         };
         banks.par_iter().enumerate().try_for_each(start)
     }
@@ -160,25 +157,5 @@ impl Localnet {
             }
         }
         Ok(())
-    }
-
-    /// `keyturn` for this network alone, whatever the caller's settings name.
-    fn command(&self, words: &[&str]) -> Command {
-        let mut command = Command::new(&self.binary);
-        for name in ["KEYTURN_NODES", "KEYTURN_GENESIS", "KEYTURN_CHECKPOINT"] {
-            command.env_remove(name);
-        }
-        command.current_dir(&self.dir).env("KEYTURN_NETWORK", self.network_file()).args(words);
-        command
-    }
-
-    fn run(&self, words: &[&str]) -> Result<()> {
-        let output = self.command(words).stdin(Stdio::null()).output()?;
-        let said = [output.stdout, output.stderr].concat();
-        match output.status.success() {
-            true => Ok(()),
-            false => Err(anyhow::anyhow!("{}", String::from_utf8_lossy(&said).trim()))
-                .with_context(|| format!("`keyturn {}` has failed", words.join(" "))),
-        }
     }
 }

@@ -3,6 +3,7 @@
 mod banks;
 mod builds;
 mod init;
+mod killed;
 mod options;
 mod ports;
 mod process;
@@ -10,6 +11,7 @@ mod seats;
 mod waiting;
 
 use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -20,6 +22,7 @@ use keyturn_chain::{Genesis, Height};
 use keyturn_client::Node;
 use keyturn_crypto::Suite;
 use keyturn_node::Home;
+pub use killed::Killed;
 pub use options::Init;
 pub use ports::free_ports;
 pub use process::Process;
@@ -193,6 +196,34 @@ impl Localnet {
     pub async fn enact(&self, change: Change, terms: Terms) -> Result<Height> {
         let timeout = Timeout { timeout: self.timeout };
         timeout.wait_for("the activation", operator::enact(&self.operators()?, change, terms)).await
+    }
+
+    /// `keyturn` in its directory and for this network alone, whatever the caller's settings name.
+    pub fn command(&self, words: &[&str]) -> Command {
+        let mut command = Command::new(&self.binary);
+        for name in ["KEYTURN_NODES", "KEYTURN_GENESIS", "KEYTURN_CHECKPOINT"] {
+            command.env_remove(name);
+        }
+        command.current_dir(&self.dir).env("KEYTURN_NETWORK", self.network_file()).args(words);
+        command
+    }
+
+    /// Runs such a command to its end.
+    pub fn run(&self, words: &[&str]) -> Result<()> {
+        let output = self.command(words).stdin(Stdio::null()).output()?;
+        let said = [output.stdout, output.stderr].concat();
+        match output.status.success() {
+            true => Ok(()),
+            false => Err(anyhow::anyhow!("{}", String::from_utf8_lossy(&said).trim()))
+                .with_context(|| format!("`keyturn {}` has failed", words.join(" "))),
+        }
+    }
+
+    /// Stops all, and brings them up again on `binary`.
+    pub async fn restart_with(&mut self, binary: impl Into<PathBuf>) -> Result<()> {
+        self.stop(&self.all())?;
+        self.binary = binary.into();
+        self.up().await
     }
 
     fn operators(&self) -> Result<Vec<OperatorClient>> {

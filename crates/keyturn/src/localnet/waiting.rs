@@ -2,13 +2,15 @@
 
 use std::time::{Duration, Instant};
 
+use keyturn_api::Status;
+use keyturn_chain::Height;
 use keyturn_client::Node;
 use keyturn_crypto::Hash;
 
 use super::Localnet;
 use crate::failure::{Result, TIMEOUT, failure};
 
-const POLL: Duration = Duration::from_millis(50);
+const POLL: Duration = Duration::from_millis(20);
 const ANSWER: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -34,23 +36,59 @@ impl Localnet {
         self.wait_until(Goal::Ready, indexes).await
     }
 
+    /// The first status of a running validator that `is_done`. `what` completes "validator 3 never ...".
+    pub async fn await_status(
+        &self,
+        index: usize,
+        what: &str,
+        is_done: impl Fn(&Status) -> bool,
+    ) -> Result<Status> {
+        let node = self.node(index)?;
+        let look = || async {
+            match node.status().await {
+                Ok(status) if is_done(&status) => Ok(status),
+                last => Err(format!("validator {index} never {what}: {last:?}")),
+            }
+        };
+        self.poll(&[index], Instant::now() + self.timeout, look).await
+    }
+
+    pub async fn await_height(&self, index: usize, height: Height) -> Result<Status> {
+        self.await_status(index, &format!("reached block {height}"), |it| it.height >= height).await
+    }
+
     async fn wait_until(&self, goal: Goal, indexes: &[usize]) -> Result<()> {
         let (deadline, network) = (Instant::now() + self.timeout, self.genesis()?.hash());
+        let state = if goal == Goal::Voting { "voting" } else { "ready" };
         for &index in indexes {
             let node = self.node(index)?;
-            while let Some(reason) = goal.obstacle(&node, network).await {
-                for process in indexes.iter().map(|&index| self.process(index)) {
-                    process.is_running()?.then_some(()).ok_or_else(|| process.exited())?;
-                }
-                if Instant::now() > deadline {
-                    let state = if goal == Goal::Voting { "voting" } else { "ready" };
-                    let message = format!("validator {index} is not {state}: {reason}");
-                    return Err(failure(TIMEOUT, message));
-                }
-                tokio::time::sleep(POLL).await;
-            }
+            let explain = |reason| Err(format!("validator {index} is not {state}: {reason}"));
+            let look = || async { goal.obstacle(&node, network).await.map_or(Ok(()), explain) };
+            self.poll(indexes, deadline, look).await?;
         }
         Ok(())
+    }
+
+    /// Repeats `look` until it gives something. It fails at once if one of the `running` exits.
+    async fn poll<T, F: Future<Output = std::result::Result<T, String>>>(
+        &self,
+        running: &[usize],
+        deadline: Instant,
+        look: impl Fn() -> F,
+    ) -> Result<T> {
+        loop {
+            let obstacle = match look().await {
+                Ok(found) => return Ok(found),
+                Err(obstacle) => obstacle,
+            };
+            for process in running.iter().map(|&index| self.process(index)) {
+                process.is_running()?.then_some(()).ok_or_else(|| process.exited())?;
+            }
+            if Instant::now() > deadline {
+                return Err(failure(TIMEOUT, obstacle));
+            }
+            tokio::time::sleep(POLL).await;
+        }
     }
 }
 

@@ -10,11 +10,12 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 
 use crate::harness::{Net, hex_of, settings, until};
+use crate::programs::BINARY;
 
 fn under_a_limit_on_files(net: &Net, limit: usize) -> Command {
     let mut command = Command::new("sh");
     command.args(["-c", &format!("ulimit -n {limit} && exec \"$0\" node --home \"$1\"")]);
-    command.arg(env!("CARGO_BIN_EXE_keyturn")).arg(net.localnet.home(0).dir());
+    command.arg(BINARY).arg(net.localnet.home(0).dir());
     command
 }
 

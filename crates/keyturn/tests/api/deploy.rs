@@ -12,6 +12,7 @@ use tempfile::{NamedTempFile, TempDir};
 use tokio::process::Command;
 
 use crate::harness::{Net, hex_of, settings, until};
+use crate::programs::{BINARY, nginx};
 
 fn deployed(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy").join(name)
@@ -73,7 +74,7 @@ async fn prometheus_reads_the_metrics_whatever_an_operator_is_called() {
 async fn systemd_finds_no_fault_in_the_units() {
     for name in ["keyturn.service", "keyturn-signer.service", "keyturn-gateway.service"] {
         let (unit, dir) = (fs::read_to_string(deployed(name)).unwrap(), TempDir::new().unwrap());
-        let unit = unit.replace("/usr/local/bin/keyturn", env!("CARGO_BIN_EXE_keyturn"));
+        let unit = unit.replace("/usr/local/bin/keyturn", BINARY);
         let unit = unit
             .replace("#LoadCredential", "LoadCredential")
             .replace("#Environment", "Environment");
@@ -103,17 +104,7 @@ async fn the_proxy_serves_payments_over_tls_to_known_clients_at_a_limited_rate()
         .replace("listen 443", &format!("listen 127.0.0.1:{port}"))
         .replace("127.0.0.1:7601", net.url(0, "").trim_start_matches("http://"))
         .replace("rate=500r/s", "rate=1r/s");
-    let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
-    let temporary = temporary.map(|kind| format!("{kind}_temp_path {kind};")).concat();
-    let main = "daemon off; master_process off; pid nginx.pid; events { worker_connections 2000; }";
-    fs::write(
-        dir.join("nginx.conf"),
-        format!("{main} http {{ access_log off; {temporary}\n{site}}}"),
-    )
-    .unwrap();
-    let mut nginx = Command::new("nginx");
-    nginx.arg("-p").arg(dir).args(["-c", "nginx.conf", "-e", "errors"]);
-    let _nginx = nginx.kill_on_drop(true).spawn().expect("nginx is installed");
+    let _nginx = nginx(dir, &site, port);
 
     let certificate =
         reqwest::Certificate::from_pem(&fs::read(dir.join("certificate.pem")).unwrap());
@@ -141,7 +132,7 @@ async fn the_proxy_serves_payments_over_tls_to_known_clients_at_a_limited_rate()
         json!({ "transfer": hex_of(&net.pay(0, 1, 1, 1)) }).to_string() + &" ".repeat(2 << 20);
     let paid = http.post(url(paths::TRANSFERS)).basic_auth("bank", Some("s3cret")).body(padded);
     assert_eq!(paid.send().await.unwrap().json::<Value>().await.unwrap()["outcome"], "settled");
-    let (keyturn, network) = (env!("CARGO_BIN_EXE_keyturn"), net.localnet.network_file());
+    let (keyturn, network) = (BINARY, net.localnet.network_file());
     run(dir, &format!("SSL_CERT_FILE=certificate.pem XDG_STATE_HOME=$PWD {keyturn} transfer --from test:0 --to test:1 \
         --amount 1 --network {} --node https://bank:s3cret@127.0.0.1:{port}", network.display())).await;
 }

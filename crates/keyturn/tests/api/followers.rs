@@ -18,6 +18,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::process::{Child, Command};
 
 use crate::harness::{BALANCE, Net, Reply, hex_of, settings, until};
+use crate::programs::BINARY;
 
 const NO_VOTER: &str = "no link to a validator that votes";
 
@@ -31,7 +32,7 @@ struct Extra<'a> {
 
 /// `keyturn` with `words`, in the network's directory.
 fn keyturn(net: &Net, words: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_keyturn"));
+    let mut command = Command::new(BINARY);
     command.current_dir(net.localnet.home(0).dir().parent().unwrap());
     command.args(words.split(' ')).kill_on_drop(true).stderr(Stdio::null());
     command
@@ -336,7 +337,7 @@ async fn a_standby_with_one_peer_serves_clients_and_raises_no_alert() {
 /// Without release 0.4.1, this build stands in.
 #[tokio::test]
 async fn a_follower_of_an_earlier_release_gives_no_state_once_its_peer_is_cut_off() {
-    let build = env::var("KEYTURN_RELEASE_0_4").unwrap_or(env!("CARGO_BIN_EXE_keyturn").into());
+    let build = env::var("KEYTURN_RELEASE_0_4").unwrap_or(BINARY.into());
     let protocol_version = Some(keyturn_crypto::ProtocolVersion::V6);
     let mut net = Net::stopped(&keyturn::localnet::Init { protocol_version, ..settings(4) });
     net.localnet.0 = net.localnet.clone().with_binary(build);

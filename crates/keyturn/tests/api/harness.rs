@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use keyturn::localnet::{Init, Localnet, Owned};
+use keyturn::localnet::{Init, Owned};
 use keyturn::operator::Terms;
 use keyturn::test_accounts::TestAccounts;
 use keyturn_api::{ApiError, Progress, Receipts, paths};
@@ -17,6 +17,7 @@ use reqwest::{Client, RequestBuilder};
 use serde_json::{Value, json};
 use tokio::sync::OnceCell;
 
+use crate::programs::{BINARY, stopped_network};
 use crate::scratch::Scratch;
 
 pub const BALANCE: u64 = 1_000_000;
@@ -53,6 +54,10 @@ pub fn settings(validators: usize) -> Init {
 /// [`Net::upgrade`].
 pub fn version_4() -> Init {
     Init { protocol_version: Some(ProtocolVersion::V4), ..settings(1) }
+}
+
+pub fn height_of(answer: &Value) -> Height {
+    Height(answer["height"].as_u64().unwrap())
 }
 
 pub fn hex_of(transfer: &Transfer) -> String {
@@ -105,12 +110,7 @@ async fn results(
 impl Net {
     pub fn stopped(init: &Init) -> Self {
         let dir = Scratch::new();
-        let localnet = if init.protocol_version.is_none_or(ProtocolVersion::is_live) {
-            Localnet::init(dir.path(), init).unwrap().with_binary(env!("CARGO_BIN_EXE_keyturn"))
-        } else {
-            let release = std::env::var("KEYTURN_RELEASE_0_4").expect("see scripts/build-release");
-            Localnet::init_by(release.as_ref(), dir.path(), init).unwrap().with_binary(release)
-        };
+        let localnet = stopped_network(dir.path(), init, false);
         Self {
             genesis: localnet.genesis().unwrap(),
             accounts: TestAccounts::read(dir.path()).unwrap(),
@@ -131,9 +131,7 @@ impl Net {
     pub async fn upgrade(&mut self) {
         let raise = Change::Version(ProtocolVersion::OLDEST_LIVE);
         self.reach(0, self.localnet.enact(raise, Terms::default()).await.unwrap() + 3).await;
-        self.localnet.stop(&self.localnet.all()).unwrap();
-        self.localnet.0.binary = env!("CARGO_BIN_EXE_keyturn").into();
-        self.localnet.up().await.unwrap();
+        self.localnet.0.restart_with(BINARY).await.unwrap();
         // Neither the release's connections nor its description of the API hold any more.
         self.http = Client::builder().no_proxy().timeout(PATIENCE).build().unwrap();
         self.description = OnceCell::new();
@@ -152,7 +150,7 @@ impl Net {
     }
 
     pub async fn reach(&self, index: usize, height: Height) {
-        until("a height", async || (self.height(index).await >= height).then_some(())).await;
+        self.localnet.await_height(index, height).await.unwrap();
     }
 
     /// The schedule that genesis and node 0's handovers prove.

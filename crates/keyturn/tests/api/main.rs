@@ -15,6 +15,8 @@ mod lagging;
 mod monitoring;
 mod page;
 mod page_of_proposals;
+#[path = "../shared/programs.rs"]
+mod programs;
 mod reading;
 mod references;
 #[path = "../shared/scratch.rs"]

@@ -18,7 +18,8 @@ use keyturn_client::Light;
 use keyturn_crypto::ProtocolVersion;
 use serde_json::{Value, json};
 
-use crate::harness::{BALANCE, Net, Reply, settings, until};
+use crate::harness::{BALANCE, Net, Reply, height_of, settings, until};
+use crate::programs::BINARY;
 use crate::scratch::Scratch;
 
 const WINDOW: u64 = 20;
@@ -34,10 +35,6 @@ fn pruning(validators: usize) -> Init {
 /// An attempt at `order` that outlives any test. Each `attempt` has another id.
 fn long(order: &Order, attempt: u64) -> Order {
     Order { life: Life::Long, last_valid: Height(10_000 + attempt), ..order.clone() }
-}
-
-fn height_of(answer: &Value) -> Height {
-    Height(answer["height"].as_u64().unwrap())
 }
 
 /// Sends `transfer` until the node no longer says to try again.
@@ -236,7 +233,7 @@ async fn an_archive_gives_the_log_to_a_node_with_no_peer_and_to_an_audit_of_a_ra
     until("the archive", async || is_archived().await.then_some(())).await;
     net.localnet.stop(&[0]).unwrap();
     let run = |words: String| {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_keyturn"));
+        let mut command = Command::new(BINARY);
         let output = command.current_dir(home.dir()).args(words.split(' ')).output().unwrap();
         assert!(output.status.success(), "{words}: {output:?}");
     };

@@ -12,10 +12,11 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
 use crate::harness::{Net, settings, until};
+use crate::programs::BINARY;
 
 /// What `keyturn status` prints about node `index`.
 async fn status(net: &Net, index: usize, options: &[&str]) -> String {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_keyturn"));
+    let mut command = Command::new(BINARY);
     let output = command.args(["status", "--node", &net.url(index, "")]).args(options).output();
     String::from_utf8(output.await.unwrap().stdout).unwrap()
 }

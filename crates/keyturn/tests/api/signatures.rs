@@ -8,6 +8,7 @@ use keyturn_chain::{Body, Order, Witnesses};
 use serde_json::Value;
 
 use crate::harness::{Net, settings, until};
+use crate::programs::BINARY;
 
 #[tokio::test]
 async fn it_still_gives_receipts_and_statements_and_an_audit_says_what_is_missing() {
@@ -42,7 +43,7 @@ async fn it_still_gives_receipts_and_statements_and_an_audit_says_what_is_missin
 
     let genesis = tempfile::NamedTempFile::new().unwrap();
     serde_json::to_writer(&genesis, &net.genesis).unwrap();
-    let mut audit = Command::new(env!("CARGO_BIN_EXE_keyturn"));
+    let mut audit = Command::new(BINARY);
     audit.args(["audit", "--json", "--depth", "transfers", "--node", node.url(), "--genesis"]);
     let report: Value =
         serde_json::from_slice(&audit.arg(genesis.path()).output().unwrap().stdout).unwrap();
@@ -51,7 +52,7 @@ async fn it_still_gives_receipts_and_statements_and_an_audit_says_what_is_missin
 
     // An export leaves such bodies for a node that has them whole.
     let (archive, to) = (tempfile::tempdir().unwrap(), height.to_string());
-    let mut export = Command::new(env!("CARGO_BIN_EXE_keyturn"));
+    let mut export = Command::new(BINARY);
     export.args([
         "export",
         "--json",

@@ -10,7 +10,7 @@ use keyturn_chain::{AccountId, Height, Order, Reference, Transfer};
 use keyturn_crypto::{Signatures, Suite};
 use serde_json::{Value, json};
 
-use crate::harness::{BALANCE, Net, hex_of, receipts, settings, until, version_4};
+use crate::harness::{BALANCE, Net, height_of, hex_of, receipts, settings, until, version_4};
 
 #[tokio::test]
 async fn a_transfer_is_answered_with_a_receipt_that_the_blocks_evidence_completes() {
@@ -206,10 +206,6 @@ async fn list(net: &Net, order: &Order, window: u64) -> (Transfer, Value) {
         (answer["id"] == json!(transfer.order.id())).then_some((transfer, answer))
     })
     .await
-}
-
-fn height_of(answer: &Value) -> Height {
-    Height(answer["height"].as_u64().unwrap())
 }
 
 #[tokio::test]

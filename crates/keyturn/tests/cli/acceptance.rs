@@ -8,9 +8,9 @@ use keyturn_crypto::ProtocolVersion;
 use keyturn_node::{Config, Home};
 use serde_json::json;
 
-use crate::history::{new_home, start_home, status};
+use crate::history::{new_home, start_home};
 use crate::operators::{activation, api, get, homes, pass};
-use crate::support::{BINARY, Sandbox, quick, reason, until, wait_blocks};
+use crate::support::{BINARY, Sandbox, quick, reason, status, until, wait_blocks};
 
 pub fn of_version_5(validators: usize, epoch_blocks: u64) -> Init {
     Init {

@@ -10,10 +10,10 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::docs::run_page;
-use crate::history::{new_home, start_home, status};
+use crate::history::{new_home, start_home};
 use crate::operators::{Traffic, activation, api, confirming, homes, pass};
 use crate::signer::{Signer, move_key, operating, succeed, twins};
-use crate::support::{Sandbox, at_version, height, quick, reason, until, wait_blocks};
+use crate::support::{Sandbox, at_version, height, quick, reason, status, until, wait_blocks};
 use crate::wallets::shell;
 
 fn closed(validators: usize) -> Init {
@@ -160,8 +160,7 @@ fn closing_a_loaded_network_shuts_out_its_followers_until_they_are_let_in() {
 fn a_standby_and_a_node_whose_signer_is_down_go_on_reading() {
     let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
     let net = sandbox.stopped_network(&closed(4));
-    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
-    let signer = Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
+    let signer = Signer::init(&sandbox, port);
     move_key(&sandbox);
     let [active, standby] = twins(&sandbox, &net, port);
     // The operator's credential names the signer's own address.

@@ -4,13 +4,13 @@ use std::fs;
 use std::process::Stdio;
 
 use keyturn::commands::block_on;
-use keyturn::localnet::free_ports;
+use keyturn::localnet::{Killed, free_ports};
 use serde_json::Value;
 
 use crate::gateway::{Gateway, http, ok, orders, send};
 use crate::operators::api;
 use crate::signer::{Signer, move_key};
-use crate::support::{BINARY, Killed, Sandbox, quick, until};
+use crate::support::{BINARY, Sandbox, quick, until};
 use crate::wallets::shell;
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");

@@ -4,8 +4,8 @@ use std::fs;
 
 use keyturn_store::KnownKeys;
 
-use crate::history::{new_home, start_home, status, stop_home};
-use crate::support::{Sandbox, height, quick, reason, resume, until, wait_blocks};
+use crate::history::{new_home, start_home, stop_home};
+use crate::support::{Sandbox, height, quick, reason, resume, status, until, wait_blocks};
 
 #[test]
 fn a_follower_that_was_started_in_a_halt_can_be_exported_and_audited() {

@@ -7,20 +7,17 @@ use std::path::Path;
 use keyturn::commands::block_on;
 use keyturn::localnet::{Init, Localnet, free_ports};
 use keyturn::operator::Terms;
-use keyturn_api::Status;
 use keyturn_chain::{Height, encode};
 use keyturn_client::Node;
 use keyturn_crypto::Suite;
 use keyturn_node::Home;
 
-use crate::support::{BINARY, Sandbox, ask, height, quick, start_until_voting, until, wait_blocks};
+use crate::support::{
+    BINARY, Sandbox, ask, height, quick, start_until_voting, status, until, wait_blocks,
+};
 
 pub fn copy(sandbox: &Sandbox, from: &str, to: &str) {
     assert!(sandbox.command("cp").args(["-a", from, to]).status().unwrap().success());
-}
-
-pub fn status(node: &Node) -> Option<Status> {
-    ask(async { Ok(node.status().await?) }).ok()
 }
 
 fn log(net: &Localnet, index: usize) -> String {

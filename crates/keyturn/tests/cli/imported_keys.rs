@@ -6,9 +6,11 @@ use keyturn::localnet::{Init, Localnet};
 use keyturn_node::Home;
 use keyturn_store::KnownKeys;
 
-use crate::history::{new_home, start_home, status, stop_home};
+use crate::history::{new_home, start_home, stop_home};
 use crate::operators::pass;
-use crate::support::{Sandbox, height, quick, reason, start_until_voting, until, wait_blocks};
+use crate::support::{
+    Sandbox, height, quick, reason, start_until_voting, status, until, wait_blocks,
+};
 
 const OLD: &str = "net/node3";
 const NEW: &str = "new";

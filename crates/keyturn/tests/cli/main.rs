@@ -50,6 +50,8 @@ mod paying;
 mod paying_once;
 mod peer;
 mod platforms;
+#[path = "../shared/programs.rs"]
+mod programs;
 mod proxied;
 mod purposes;
 mod readiness;

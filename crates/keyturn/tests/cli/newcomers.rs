@@ -7,9 +7,11 @@ use std::{fs, thread};
 use keyturn::localnet::{Init, free_ports};
 use keyturn_node::Standing;
 
-use crate::history::{copy, new_home, start_home, status};
+use crate::history::{copy, new_home, start_home};
 use crate::operators::pass;
-use crate::support::{Sandbox, height, quick, reason, start_until_voting, until, wait_blocks};
+use crate::support::{
+    Sandbox, height, quick, reason, start_until_voting, status, until, wait_blocks,
+};
 
 #[test]
 fn a_follower_of_one_restored_validator_is_caught_up_only_once_that_votes() {

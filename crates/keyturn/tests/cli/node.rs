@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 
 use keyturn::commands::block_on;
-use keyturn::localnet::{Localnet, Process, free_ports};
+use keyturn::localnet::{Killed, Localnet, Process, free_ports};
 use keyturn::operator::Terms;
 use keyturn_crypto::Suite;
 use keyturn_node::{Config, Home};
@@ -14,7 +14,7 @@ use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::Value;
 
 use crate::peer::TestPeer;
-use crate::signer::{Signer, succeed};
+use crate::signer::succeed;
 use crate::support::{
     BINARY, Sandbox, height, quick, reason, start_until_voting, until, wait_blocks,
 };
@@ -198,7 +198,7 @@ fn a_node_whose_passphrase_came_through_a_pipe_restarts_itself() {
     succeed(piping("key encrypt net/node0"));
     let log = sandbox.path("log");
     let mut node = piping("node --home net/node0");
-    let mut node = Signer(node.stderr(fs::File::create(&log).unwrap()).spawn().unwrap());
+    let mut node = Killed(node.stderr(fs::File::create(&log).unwrap()).spawn().unwrap());
     let (record, new) = (sandbox.path("net/node0/data/signing.record"), sandbox.path("new"));
     for starts in 1..=3 {
         until("it has read its key", || {

@@ -1,14 +1,14 @@
 //! The client through a proxy, and with a password in a node's URL.
 
 use std::fs;
-use std::net::TcpStream;
 
 use keyturn::localnet::free_ports;
 use keyturn_api::Status;
 
 use crate::paying::write_payments;
+use crate::programs::nginx;
 use crate::relay::{Fault, Relay};
-use crate::support::{BINARY, Killed, Sandbox, quick, until};
+use crate::support::{BINARY, Sandbox, quick};
 
 #[test]
 #[ignore = "needs nginx"]
@@ -16,19 +16,12 @@ fn every_command_works_through_the_defaults_of_nginx() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));
     let (port, api) = (free_ports(1).unwrap(), &net.network.validators[0].api);
-    let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
-    let temporary = temporary.map(|kind| format!("{kind}_temp_path {kind};")).concat();
-    let config = format!(
-        "daemon off; master_process off; pid nginx.pid; error_log stderr; events {{}}
-         http {{ access_log off; {temporary} server {{ listen 127.0.0.1:{port};
-             auth_basic node; auth_basic_user_file users; location / {{ proxy_pass {api}; }} }} }}"
+    let site = format!(
+        "server {{ listen 127.0.0.1:{port};
+             auth_basic node; auth_basic_user_file users; location / {{ proxy_pass {api}; }} }}"
     );
-    fs::write(sandbox.path("nginx.conf"), config).unwrap();
     fs::write(sandbox.path("users"), "bank:{PLAIN}s3cret\n").unwrap();
-    let mut nginx = sandbox.command("nginx");
-    nginx.arg("-p").arg(sandbox.path("")).args(["-c", "nginx.conf", "-e", "stderr"]);
-    let _nginx = Killed(nginx.spawn().unwrap());
-    until("nginx listens", || TcpStream::connect(("127.0.0.1", port)).is_ok());
+    let _nginx = nginx(&sandbox.path(""), &site, port);
 
     // These many lattice signatures are more than nginx takes in one request.
     write_payments(&sandbox, 700);

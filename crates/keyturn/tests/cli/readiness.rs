@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use keyturn::commands::block_on;
-use keyturn::localnet::{Localnet, Process, free_ports};
+use keyturn::localnet::{Killed, Localnet, Process, free_ports};
 use keyturn_client::Node;
 use keyturn_files::AnchorFile;
 use keyturn_node::{Config, Home};
@@ -98,8 +98,7 @@ fn a_node_that_cannot_write_its_anchor_passes_a_handover_and_writes_it_later() {
 fn a_signer_that_has_lost_a_key_file_signs_on_but_postpones_a_change_until_it_is_back() {
     let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
     let net = sandbox.stopped_network(&quick(4));
-    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
-    let _signer = Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
+    let _signer = Signer::init(&sandbox, port);
     move_key(&sandbox);
     block_on(net.up()).unwrap();
     succeed(operating(&sandbox, &format!("key register {} --scheme ml-dsa-65", homes(0..4))));
@@ -126,8 +125,7 @@ fn a_signer_that_has_lost_a_key_file_signs_on_but_postpones_a_change_until_it_is
 fn known_limit_a_needed_validator_that_leaves_its_signer_votes_by_itself() {
     let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
     let net = sandbox.stopped_network(&quick(1));
-    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
-    let signer = Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
+    let signer = Signer::init(&sandbox, port);
     move_key(&sandbox);
     block_on(net.up()).unwrap();
     wait_blocks(&net, 0, 10);
@@ -144,8 +142,7 @@ fn known_limit_a_needed_validator_that_leaves_its_signer_votes_by_itself() {
 fn check_names_a_validator_whose_signer_could_not_start_again() {
     let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
     let net = sandbox.stopped_network(&quick(1));
-    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
-    let _signer = Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
+    let _signer = Signer::init(&sandbox, port);
     move_key(&sandbox);
     block_on(net.up()).unwrap();
     for name in ["signer/node.json", "signer/signing.record"] {
@@ -169,7 +166,7 @@ fn a_key_whose_passphrase_is_lost_does_not_count_as_ready() {
     fs::write(sandbox.path("passphrase"), "sesame").unwrap();
     succeed(with_passphrase("key encrypt net/node0"));
     let log = fs::File::create(sandbox.path("log")).unwrap();
-    let _node = Signer(with_passphrase("node --home net/node0").stderr(log).spawn().unwrap());
+    let _node = Killed(with_passphrase("node --home net/node0").stderr(log).spawn().unwrap());
     until("it votes", || fs::read_to_string(sandbox.path("log")).unwrap().contains("INFO voting"));
     fs::write(sandbox.path("passphrase"), "another").unwrap();
     wait_blocks(&net, 0, 20);
@@ -199,7 +196,7 @@ fn copy(sandbox: &Sandbox, from: &str, to: &str) {
 }
 
 /// Starts the home `spare` as a new machine of the last of three validators.
-fn start_spare(sandbox: &Sandbox, net: &Localnet) -> Signer {
+fn start_spare(sandbox: &Sandbox, net: &Localnet) -> Killed {
     let (port, peer) = (free_ports(2).unwrap(), net.home(0).config().unwrap().p2p);
     let (home, log) = (Home::new(sandbox.path("spare")), sandbox.path("spare.log"));
     fs::create_dir_all(home.dir()).unwrap();
@@ -207,7 +204,7 @@ fn start_spare(sandbox: &Sandbox, net: &Localnet) -> Signer {
     let [p2p, api] = [port, port + 1].map(|port| ([127, 0, 0, 1], port).into());
     let config = Config { p2p, api, peers: vec![peer.into()], ..net.home(2).config().unwrap() };
     home.write_config(&config).unwrap();
-    let node = Signer(Process { home, log }.spawn(BINARY.as_ref()).unwrap());
+    let node = Killed(Process { home, log }.spawn(BINARY.as_ref()).unwrap());
     let url = Node::new(&format!("http://{api}")).unwrap();
     until("it follows", || {
         block_on(async { Ok(url.status().await?) }).is_ok_and(|it| it.height.0 > 0)
@@ -219,8 +216,7 @@ fn start_spare(sandbox: &Sandbox, net: &Localnet) -> Signer {
 fn a_node_whose_signer_makes_its_first_keys_while_it_runs_votes_at_their_activation() {
     let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
     let net = sandbox.network(&quick(3));
-    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
-    let _signer = Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
+    let _signer = Signer::init(&sandbox, port);
     copy(&sandbox, "signer/node.json", "spare/signer.json");
     let _spare = start_spare(&sandbox, &net);
     for file in ["config.toml", "genesis.json", "signer.json"] {

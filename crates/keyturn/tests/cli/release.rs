@@ -1,6 +1,5 @@
 //! Networks that began on release 0.4.1, which is the last that runs protocol versions before 6.
 
-use std::sync::LazyLock;
 use std::sync::atomic::Ordering;
 
 use keyturn::commands::block_on;
@@ -8,18 +7,11 @@ use keyturn::localnet::Localnet;
 use keyturn_crypto::ProtocolVersion;
 
 use crate::operators::{activation, get, pass};
+pub use crate::programs::release;
 use crate::support::{BINARY, Sandbox, until};
 
 /// The folder of a sandbox in which `keyturn` is that release.
 pub const RELEASE_FOLDER: &str = "release-bin";
-
-/// The `keyturn` of release 0.4.1. A test that needs it is marked as ignored.
-pub fn release() -> &'static str {
-    static PROGRAM: LazyLock<String> = LazyLock::new(|| {
-        std::env::var("KEYTURN_RELEASE_0_4").expect("`scripts/build-release 4fdc2947` makes it")
-    });
-    &PROGRAM
-}
 
 impl Sandbox {
     /// One in which release 0.4.1 makes the network, and runs its nodes and every command.
@@ -63,9 +55,8 @@ impl Sandbox {
     pub fn upgrade(&self, net: &Localnet) -> Localnet {
         self.raise_to_live(net);
         self.upgrade_commands();
-        let new = net.clone().with_binary(BINARY);
-        new.stop(&new.all()).unwrap();
-        block_on(new.up()).unwrap();
+        let mut new = net.clone();
+        block_on(new.restart_with(BINARY)).unwrap();
         new
     }
 }

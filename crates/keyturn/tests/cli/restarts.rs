@@ -69,7 +69,7 @@ fn a_validator_that_missed_lattice_payments_gets_their_signatures_even_across_a_
     start_until_voting(&net);
     let node = net.node(3).unwrap();
     let is_whole = |status: keyturn_api::Status| status.caught_up && status.history_gaps.is_empty();
-    until("it shows no gap", || crate::history::status(&node).is_some_and(is_whole));
+    until("it shows no gap", || crate::support::status(&node).is_some_and(is_whole));
     let api = &net.network.validators[3].api;
     sandbox.ok(&format!("audit --genesis net/genesis.json --depth transfers --node {api}"));
 }
@@ -156,7 +156,7 @@ fn two_of_four_with_empty_disks_are_held_back_until_an_operator_resumes_them() {
         // For all that a script knows, validator 1 has later blocks.
         assert!(sandbox.fails("refused", "resume --home net/node2").contains("--at"));
         let resume = |index| {
-            let last = crate::history::status(&net.node(0).unwrap()).unwrap();
+            let last = crate::support::status(&net.node(0).unwrap()).unwrap();
             format!("resume --at {}:{} --home net/node{index}", last.height, last.hash)
         };
         assert_eq!(sandbox.ok(&resume(2))["voting"], true);

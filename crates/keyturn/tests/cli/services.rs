@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use keyturn::commands::block_on;
 use keyturn::localnet::{Localnet, free_ports};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Signal, kill_process};
 
 use crate::signer::{Signer, Twin, move_key, operating, succeed, twins};
 use crate::support::{BINARY, DEADLINE, Sandbox, quick, until, wait_blocks};
@@ -14,16 +14,15 @@ use crate::support::{BINARY, DEADLINE, Sandbox, quick, until, wait_blocks};
 #[test]
 fn a_signer_outlasts_a_hangup_and_ends_cleanly_when_it_is_stopped() {
     let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
-    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
-    let mut signer = Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
+    let mut signer = Signer::init(&sandbox, port);
     for signal in [Signal::HUP, Signal::USR1, Signal::USR2] {
-        kill_process(Pid::from_child(&signer.0), signal).unwrap();
+        signer.0.signal(signal).unwrap();
     }
     fs::create_dir(sandbox.path("home")).unwrap();
     fs::copy(sandbox.path("signer/node.json"), sandbox.path("home/signer.json")).unwrap();
     let describe = "genesis descriptor --name n --home home --operator o --weight 1 --out o.json";
     succeed(operating(&sandbox, describe));
-    kill_process(Pid::from_child(&signer.0), Signal::TERM).unwrap();
+    signer.0.signal(Signal::TERM).unwrap();
     assert_eq!(signer.0.wait().unwrap().code(), Some(0));
 }
 

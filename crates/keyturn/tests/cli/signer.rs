@@ -4,31 +4,36 @@ use std::fs::{self, File};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
 
 use keyturn::commands::block_on;
-use keyturn::localnet::{Localnet, Process, free_ports};
+use keyturn::localnet::{Killed, Localnet, Process, free_ports};
 use keyturn_client::Node;
 use keyturn_node::{Config, Home};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 
 use crate::docs::run_page;
 use crate::operators::{Traffic, api, get};
-use crate::support::{BINARY, DEADLINE, Sandbox, ask, quick, reason, until, wait_blocks};
+use crate::programs::serving;
+use crate::support::{BINARY, DEADLINE, Sandbox, ask, quick, reason, status, until, wait_blocks};
 
 /// A running `keyturn signer`, which is killed when this is dropped.
-pub struct Signer(pub Child);
+pub struct Signer(pub Killed);
 
 impl Signer {
     pub fn start(sandbox: &Sandbox, mut command: Command, port: u16) -> Self {
         let log = File::options().create(true).append(true).open(sandbox.path("signer.log"));
-        let signer = Self(command.stderr(log.unwrap()).spawn().unwrap());
-        until("the signer listens", || TcpStream::connect(("127.0.0.1", port)).is_ok());
-        signer
+        Self(serving(command.stderr(log.unwrap()), port))
+    }
+
+    /// Makes the directory `signer`, and runs it.
+    pub fn init(sandbox: &Sandbox, port: u16) -> Self {
+        sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
+        Self::start(sandbox, sandbox.keyturn("signer --dir signer"), port)
     }
 
     /// Makes the directory `signer`, and runs it with its metrics at the address that this returns.
@@ -38,12 +43,6 @@ impl Signer {
         sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
         let command = sandbox.keyturn(&format!("signer --dir signer --metrics {metrics}"));
         (Self::start(sandbox, command, port), metrics)
-    }
-}
-
-impl Drop for Signer {
-    fn drop(&mut self) {
-        self.0.kill().and_then(|()| self.0.wait()).unwrap();
     }
 }
 
@@ -132,7 +131,7 @@ impl Twin {
     }
 
     pub fn status(&self) -> Option<keyturn_api::Status> {
-        ask(async { Ok(self.api.status().await?) }).ok()
+        status(&self.api)
     }
 
     pub fn is(&self, voting: bool) -> bool {
@@ -157,8 +156,7 @@ pub fn twins(sandbox: &Sandbox, net: &Localnet, signer_port: u16) -> [Twin; 2] {
 fn a_node_whose_lease_has_run_out_unnoticed_confirms_no_read() {
     let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
     let net = sandbox.stopped_network(&quick(1));
-    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
-    let _signer = Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
+    let _signer = Signer::init(&sandbox, port);
     move_key(&sandbox);
     block_on(net.up()).unwrap();
     let node = net.node(0).unwrap();
@@ -233,8 +231,7 @@ fn a_standby_takes_over_from_a_node_that_is_killed_paused_or_cut_off() {
 fn a_standby_whose_only_peer_was_its_active_node_finds_the_others_when_it_takes_over() {
     let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
     let net = sandbox.stopped_network(&quick(4));
-    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
-    let _signer = Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
+    let _signer = Signer::init(&sandbox, port);
     move_key(&sandbox);
     let [active, standby] = twins(&sandbox, &net, port);
     let home = &standby.process.home;
@@ -383,7 +380,7 @@ fn a_process_that_holds_keys_dumps_no_core_whatever_its_limit() {
     let mut unlimited = sandbox.command("bash");
     unlimited.args(["-c", "ulimit -c hard && exec keyturn signer --dir signer"]);
     let mut signer = Signer::start(&sandbox, unlimited, port);
-    kill_process(Pid::from_child(&signer.0), Signal::ABORT).unwrap();
+    signer.0.signal(Signal::ABORT).unwrap();
     let status = signer.0.wait().unwrap();
     assert_eq!((status.signal(), status.core_dumped()), (Some(Signal::ABORT.as_raw()), false));
 }
@@ -392,8 +389,7 @@ fn a_process_that_holds_keys_dumps_no_core_whatever_its_limit() {
 fn a_record_vouches_only_beside_the_signer_that_made_or_first_got_its_keys() {
     let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
     let _net = sandbox.stopped_network(&quick(1));
-    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
-    let _signer = Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
+    let _signer = Signer::init(&sandbox, port);
     fs::create_dir(sandbox.path("desk")).unwrap();
     fs::copy(sandbox.path("signer/node.json"), sandbox.path("desk/signer.json")).unwrap();
     let found = "genesis descriptor --name n --home desk --operator o --weight 1 --out o.json";

@@ -8,19 +8,18 @@ use std::time::{Duration, Instant};
 
 use keyturn::commands::block_on;
 use keyturn::localnet::{Init, Localnet, Process};
-use keyturn_client::{Light, Options};
+use keyturn_api::Status;
+use keyturn_client::{Light, Node, Options};
 use keyturn_crypto::ProtocolVersion;
 use keyturn_node::Home;
 use keyturn_store::SigningRecord;
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::programs::stopped_network;
+pub use crate::programs::{BINARY, DEADLINE};
 use crate::release::{RELEASE_FOLDER, release};
 use crate::scratch::Scratch;
-
-pub const BINARY: &str = env!("CARGO_BIN_EXE_keyturn");
-/// Generous, since tests share a slow machine. No test that passes waits this long.
-pub const DEADLINE: Duration = Duration::from_secs(180);
 
 /// A temporary directory. Every node whose home is inside is killed when it is dropped.
 pub struct Sandbox {
@@ -84,14 +83,7 @@ impl Sandbox {
 
     /// Release 0.4.1 makes and runs one whose protocol version this build does not.
     pub fn stopped_network(&self, init: &Init) -> Localnet {
-        let dir = self.path("net");
-        let is_old = init.protocol_version.is_some_and(|it| !it.is_live());
-        if is_old || self.runs_release.load(Ordering::Relaxed) {
-            return Localnet::init_by(release().as_ref(), &dir, init)
-                .unwrap()
-                .with_binary(release());
-        }
-        Localnet::init(&dir, init).unwrap().with_binary(BINARY)
+        stopped_network(&self.path("net"), init, self.runs_release.load(Ordering::Relaxed))
     }
 
     /// The `keyturn` that its commands run.
@@ -221,9 +213,24 @@ pub fn ask<T>(request: impl Future<Output = anyhow::Result<T>>) -> anyhow::Resul
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(request)
 }
 
+pub fn status(node: &Node) -> Option<Status> {
+    ask(async { Ok(node.status().await?) }).ok()
+}
+
+/// The first status of `node` for which this `holds`.
+#[track_caller]
+pub fn await_status(node: &Node, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
+    let mut last = None;
+    until(what, || {
+        last = status(node);
+        last.as_ref().is_some_and(&holds)
+    });
+    last.unwrap()
+}
+
 /// The height of validator `index`, or 0 if it does not answer.
 pub fn height(net: &Localnet, index: usize) -> u64 {
-    ask(async { Ok(net.node(index)?.status().await?.height.0) }).unwrap_or(0)
+    net.node(index).ok().as_ref().and_then(status).map_or(0, |it| it.height.0)
 }
 
 /// Waits until validator `index` has committed `blocks` more blocks.
@@ -240,15 +247,6 @@ pub fn reason(net: &Localnet, index: usize) -> Option<String> {
 
 /// The command that resumes validator `index` at its own last block.
 pub fn resume(net: &Localnet, index: usize) -> String {
-    let last = ask(async { Ok(net.node(index)?.status().await?) }).unwrap();
+    let last = status(&net.node(index).unwrap()).unwrap();
     format!("resume --home net/node{index} --at {}:{}", last.height, last.hash)
-}
-
-/// A process that is killed when this is dropped.
-pub struct Killed(pub std::process::Child);
-
-impl Drop for Killed {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
 }

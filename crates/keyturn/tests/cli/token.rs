@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use keyturn::commands::block_on;
-use keyturn::localnet::free_ports;
+use keyturn::localnet::{Localnet, free_ports};
 use serde_json::{Value, json};
 
 use crate::gateway::{Gateway, http, ok, orders, send};
@@ -52,6 +52,15 @@ impl<'a> Token<'a> {
     /// Makes a signer's directory or a wallet.
     fn make(&self, words: &str) {
         self.ok(&format!("{words} --pkcs11 faulty.so --token test"));
+    }
+
+    /// Moves validator 0's key into a new signer, and starts the network.
+    fn sign_for(&self, net: &Localnet) -> Signer {
+        self.init_signer();
+        let signer = self.start_signer();
+        move_key(self.sandbox);
+        block_on(net.up()).unwrap();
+        signer
     }
 
     fn init_signer(&self) {
@@ -102,10 +111,7 @@ fn neither_a_signer_nor_a_copy_of_a_wallet_erases_the_wallets_keys_in_their_toke
     let sandbox = Sandbox::new();
     let (net, token) = (sandbox.stopped_network(&quick(1)), Token::new(&sandbox));
     token.make("account new bank");
-    token.init_signer();
-    let _signer = token.start_signer();
-    move_key(&sandbox);
-    block_on(net.up()).unwrap();
+    let _signer = token.sign_for(&net);
     assert_eq!(files_of_node0(&sandbox).len(), 1);
     token.ok("key retire --home net/node0 --scheme ml-dsa-65");
     token.ok("key register --home net/node0 --scheme ml-dsa-65");
@@ -193,10 +199,7 @@ fn a_home_with_the_keys_of_two_validators_is_not_given_the_first_id() {
 fn a_validator_outlasts_its_tokens_faults_and_does_not_claim_to_vote_during_them() {
     let sandbox = Sandbox::new();
     let (net, token) = (sandbox.stopped_network(&quick(1)), Token::new(&sandbox));
-    token.init_signer();
-    let _signer = token.start_signer();
-    move_key(&sandbox);
-    block_on(net.up()).unwrap();
+    let _signer = token.sign_for(&net);
     token.set_fault("close");
     until("the session is closed", || !sandbox.path("fault").exists());
     wait_blocks(&net, 0, 5);
@@ -403,10 +406,7 @@ fn a_key_that_the_token_has_lost_is_listed_as_missing_keeps_its_label_and_can_be
 fn check_names_a_validator_whose_signer_has_lost_its_way_to_the_token() {
     let sandbox = Sandbox::new();
     let (net, token) = (sandbox.stopped_network(&quick(1)), Token::new(&sandbox));
-    token.init_signer();
-    let _signer = token.start_signer();
-    move_key(&sandbox);
-    block_on(net.up()).unwrap();
+    let _signer = token.sign_for(&net);
     for name in ["signer/token.json", "pin"] {
         is_named_while_gone(&sandbox, &net, name);
     }
@@ -417,10 +417,7 @@ fn check_names_a_validator_whose_signer_has_lost_its_way_to_the_token() {
 fn check_names_a_validator_whose_token_has_lost_a_registered_key() {
     let sandbox = Sandbox::new();
     let (net, token) = (sandbox.stopped_network(&quick(1)), Token::new(&sandbox));
-    token.init_signer();
-    let _signer = token.start_signer();
-    move_key(&sandbox);
-    block_on(net.up()).unwrap();
+    let _signer = token.sign_for(&net);
     token.ok("key register --home net/node0 --scheme ml-dsa-65");
     wait_blocks(&net, 0, 5);
     until("all is well", || !has_unusable_key(&net));
@@ -459,10 +456,7 @@ fn a_gateway_with_several_holders_in_one_token_outlasts_its_faults() {
 fn an_erasure_that_is_cut_short_leaves_no_private_key_in_the_token() {
     let sandbox = Sandbox::new();
     let (net, token) = (sandbox.stopped_network(&quick(1)), Token::new(&sandbox));
-    token.init_signer();
-    let _signer = token.start_signer();
-    move_key(&sandbox);
-    block_on(net.up()).unwrap();
+    let _signer = token.sign_for(&net);
     token.ok("key rotate --home net/node0 --scheme ed25519 --wait");
     token.set_fault("half");
     token.refusal("key retire --home net/node0 --scheme ed25519");

@@ -163,8 +163,7 @@ fn a_message_that_its_validators_rotation_overtakes_is_signed_again() {
 fn a_signer_that_cannot_read_its_keys_changes_none() {
     let sandbox = Sandbox::new();
     let (net, port) = (sandbox.stopped_network(&quick(1)), free_ports(1).unwrap());
-    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
-    let _signer = Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
+    let _signer = Signer::init(&sandbox, port);
     move_key(&sandbox);
     keyturn::commands::block_on(net.up()).unwrap();
     succeed(operating(&sandbox, "key rotate --home net/node0 --scheme ed25519 --wait"));

@@ -5,14 +5,14 @@ use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::Stdio;
 use std::thread;
 use std::time::Duration;
 
 use keyturn::commands::block_on;
 use keyturn::failure::Result;
 use keyturn::load::{Load, Monitor, Plan, Step};
-use keyturn::localnet::{Init, Localnet, Owned, free_ports};
+use keyturn::localnet::{Init, Killed, Localnet, Owned, free_ports};
 use keyturn::operator::Terms;
 use keyturn::output::{Report, progress};
 use keyturn_crypto::Suite;
@@ -56,16 +56,6 @@ struct Figures {
     with_signers: Waits,
 }
 
-/// A `keyturn signer`, which ends when this is dropped.
-struct Signer(Child);
-
-impl Drop for Signer {
-    fn drop(&mut self) {
-        // It may have ended already.
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
-}
-
 impl Args {
     pub fn run(self) -> Result<Report> {
         let scratch = super::scratch(self.dir.as_deref())?;
@@ -97,7 +87,7 @@ impl Args {
     }
 
     /// Moves a stopped validator's keys into a new signer, which it reaches through a delay.
-    fn move_keys(&self, localnet: &Localnet, index: usize) -> Result<Signer> {
+    fn move_keys(&self, localnet: &Localnet, index: usize) -> Result<Killed> {
         let (home, dir) = (localnet.home(index), localnet.dir.join(format!("signer{index}")));
         let near = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
         let far = SocketAddr::from((Ipv4Addr::LOCALHOST, free_ports(1)?));
@@ -109,9 +99,8 @@ impl Args {
             // A node dials again if its signer is not there yet.
             near.incoming().flatten().for_each(|caller| _ = connect(caller, far, one_way));
         });
-        let mut command = Command::new(&localnet.binary);
-        command.args(["signer", "--listen", &far.to_string(), "--dir"]).arg(dir);
-        Ok(Signer(command.stderr(Stdio::null()).spawn()?))
+        let mut command = localnet.command(&["signer", "--listen", &far.to_string(), "--dir"]);
+        Killed::spawn(command.arg(dir).stderr(Stdio::null()))
     }
 
     fn offer(&self, localnet: &Localnet, turn: u16, waits: &mut Waits) -> Result<()> {

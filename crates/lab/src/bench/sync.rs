@@ -16,7 +16,7 @@ use keyturn_chain::Height;
 use serde::Serialize;
 
 use super::{homes, scratch, table};
-use crate::probe::{await_status, peak_rss_mb};
+use crate::probe::peak_rss_mb;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -106,6 +106,6 @@ impl Args {
         let has_all = |status: &Status| {
             status.headers == Height(self.blocks) && status.earliest.headers <= Height(1)
         };
-        await_status(nodes, index, "got every header", has_all).await.map(drop)
+        nodes.await_status(index, "got every header", has_all).await.map(drop)
     }
 }

@@ -1,23 +1,23 @@
 //! The same against a real S3 server, on loopback.
 
 use std::fs;
-use std::net::TcpStream;
-use std::process::{Child, Command};
+use std::process::Command;
 use std::time::Duration;
 
-use keyturn::localnet::free_ports;
+use keyturn::localnet::{Killed, free_ports};
 use keyturn_api::ErrorCode;
 use keyturn_chain::Height;
 use serde_json::Value;
 
 use super::gate::{Gate, Mode};
 use super::*;
+use crate::programs::serving;
 
 const KEY_ID: &str = "test-key-id";
 const SECRET: &str = "test-secret-key";
 
 struct Server {
-    process: Child,
+    _process: Killed,
     gate: Gate,
     archive: Location,
 }
@@ -28,12 +28,9 @@ impl Server {
         let minio = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/minio");
         let program = std::env::var("KEYTURN_S3_SERVER").unwrap_or(minio.to_owned());
         let (port, mut command) = (free_ports(1).unwrap(), sandbox.command(&program));
-        let process =
-            with_keys(command.arg(sandbox.path("s3")).arg(port.to_string())).spawn().unwrap();
-        let archive = "s3://history/a/net".parse().unwrap();
-        let server = Self { process, gate: Gate::before(port), archive };
-        until("the server listens", || TcpStream::connect(("127.0.0.1", port)).is_ok());
-        server
+        let _process =
+            serving(with_keys(command.arg(sandbox.path("s3")).arg(port.to_string())), port);
+        Self { _process, gate: Gate::before(port), archive: "s3://history/a/net".parse().unwrap() }
     }
 
     fn ok(&self, sandbox: &Sandbox, words: &str) -> Value {
@@ -45,12 +42,6 @@ impl Server {
         let output = output.output().unwrap();
         assert!(output.status.success(), "{words}: {}", String::from_utf8_lossy(&output.stdout));
         serde_json::from_slice(&output.stdout).unwrap()
-    }
-}
-
-impl Drop for Server {
-    fn drop(&mut self) {
-        let _ = self.process.kill().and_then(|()| self.process.wait());
     }
 }
 

@@ -36,8 +36,8 @@ use keyturn_node::{Config, Home};
 use serde_json::{Value, json};
 
 use self::objects::{has, last_epoch, object};
-use crate::history::{new_home, start_home, status};
-use crate::support::{Sandbox, ask, quick, until, wait_blocks};
+use crate::history::{new_home, start_home};
+use crate::support::{Sandbox, ask, await_status, quick, status, until, wait_blocks};
 
 const AUDIT: &str = "audit --genesis net/genesis.json --depth transfers";
 /// The load leaves these two accounts alone.
@@ -126,15 +126,6 @@ fn build_shim(sandbox: &Sandbox, source: &str) {
     fs::write(sandbox.path("shim.c"), source).unwrap();
     let mut cc = sandbox.command("cc");
     assert!(cc.args(["-shared", "-fPIC", "shim.c", "-o", "shim.so"]).status().unwrap().success());
-}
-
-fn await_status(node: &Node, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
-    let mut last = None;
-    until(what, || {
-        last = status(node);
-        last.as_ref().is_some_and(&holds)
-    });
-    last.unwrap()
 }
 
 fn load(sandbox: &Sandbox) {

@@ -43,7 +43,7 @@ pub fn serve(listed: PathBuf, mut file_of: impl FnMut(&str) -> PathBuf + Send + 
 /// Runs a command for which `url` is the object store.
 pub fn run(sandbox: &Sandbox, url: &str, words: &str) -> Output {
     sandbox
-        .command(env!("CARGO_BIN_EXE_keyturn"))
+        .command(crate::support::BINARY)
         .args(words.split(' '))
         .envs([("AWS_ENDPOINT_URL", url), ("AWS_REGION", "us-east-1"), ("NO_PROXY", "*")])
         .envs(["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"].map(|name| (name, "unchecked")))

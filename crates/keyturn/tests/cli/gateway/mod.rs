@@ -17,20 +17,21 @@ mod running;
 mod spellings;
 mod statements;
 
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
-use keyturn::localnet::free_ports;
+use keyturn::localnet::{Killed, free_ports};
 use keyturn_gateway::Token;
 use reqwest::{Method, RequestBuilder};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{Sandbox, ask, until};
+use crate::programs::serving;
+use crate::support::{Sandbox, ask};
 
 /// A running gateway, which is killed when this is dropped.
 pub struct Gateway {
     pub url: String,
-    process: Child,
+    process: Killed,
     token: String,
 }
 
@@ -43,19 +44,13 @@ impl Gateway {
     pub fn run(sandbox: &Sandbox, mut command: Command, port: u16) -> Self {
         let address = format!("127.0.0.1:{port}");
         command.args(["--listen", &address, "--token-file", "token"]).stdout(Stdio::null());
-        let (url, process) = (format!("http://{address}"), command.spawn().unwrap());
-        let mut gateway = Self { url, process, token: String::new() };
-        until("the gateway listens", || {
-            assert_eq!(gateway.process.try_wait().unwrap(), None, "the gateway has ended");
-            std::net::TcpStream::connect(&address).is_ok()
-        });
-        gateway.token = Token::text_in(&sandbox.path("token")).unwrap();
-        gateway
+        let (url, process) = (format!("http://{address}"), serving(&mut command, port));
+        Self { url, process, token: Token::text_in(&sandbox.path("token")).unwrap() }
     }
 
     /// Ends it as an operator would.
     pub fn stop(mut self) {
-        kill_process(Pid::from_child(&self.process), Signal::TERM).unwrap();
+        self.process.signal(Signal::TERM).unwrap();
         assert!(self.process.wait().unwrap().success());
     }
 
@@ -99,12 +94,6 @@ impl Gateway {
         let request = self.request(Method::GET, path);
         let bytes = ask(async { Ok(request.send().await?.error_for_status()?.bytes().await?) });
         std::fs::write(sandbox.path("proof"), bytes.unwrap()).unwrap();
-    }
-}
-
-impl Drop for Gateway {
-    fn drop(&mut self) {
-        drop(self.process.kill().and_then(|()| self.process.wait()));
     }
 }
 

@@ -7,7 +7,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use keyturn::localnet::free_ports;
 use reqwest::Method;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 
 use super::{Gateway, ok, orders, refused, send};
 use crate::operators::{activation, api, pass};
@@ -51,7 +51,7 @@ fn in_a_halt_it_is_not_ready_and_a_stop_waits_for_the_payment_that_it_has_taken(
     let request = gateway.request(Method::POST, "/v1/payments").json(&order("rent", 1));
     let caller = std::thread::spawn(|| send(request));
     until("it has the payment", || gateway.metric("waiting_payments") == 1);
-    kill_process(Pid::from_child(&gateway.process), Signal::TERM).unwrap();
+    gateway.process.signal(Signal::TERM).unwrap();
     until("it is stopping", || gateway.get("/readyz").1["error"]["code"] == "stopping");
     refused(503, "stopping", gateway.pay(&order("late", 1)));
     net.resume(&[0]).unwrap();
@@ -74,7 +74,7 @@ fn a_hangup_does_not_stop_a_gateway() {
     let (gateway, order) = (Gateway::start(&sandbox, "--from bank"), orders(&sandbox));
     ok(gateway.pay(&order("before", 1)));
     for signal in [Signal::HUP, Signal::USR1, Signal::USR2] {
-        kill_process(Pid::from_child(&gateway.process), signal).unwrap();
+        gateway.process.signal(signal).unwrap();
     }
     // The first may overtake the signals.
     for reference in ["first", "second"] {
@@ -167,7 +167,7 @@ fn a_stop_waits_for_an_atomic_bulk_that_it_has_sent() {
     let request = gateway.request(Method::POST, "/v1/atomic").json(&list);
     let caller = thread::spawn(|| send(request));
     until("it has sent the list", || !mute.requests("/v1/transfers").is_empty());
-    kill_process(Pid::from_child(&gateway.process), Signal::TERM).unwrap();
+    gateway.process.signal(Signal::TERM).unwrap();
     assert_eq!(ok(caller.join().unwrap())["outcome"], "settled");
     assert!(gateway.process.wait().unwrap().success());
 }
@@ -190,7 +190,7 @@ fn a_copy_that_is_stopped_keeps_its_last_dated_references() {
         (super::clearing::member(&sandbox, "bank", "--dated"), orders(&sandbox));
     let dated = || super::with(&order("A", 1), "created", keyturn_payments::period::now_ms());
     let height = ok(first.pay(&dated()))["height"].as_u64().unwrap();
-    kill_process(Pid::from_child(&first.process), Signal::TERM).unwrap();
+    first.process.signal(Signal::TERM).unwrap();
     first.process.wait().unwrap();
     wait_blocks(&net, 0, 45);
     let pruned = Relay::new(api(&net, 0), "/v1", Fault::PrunedBelow(height + 1));

@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 
 use crate::release::release;
 use crate::signer::Signer;
-use crate::support::{BINARY, DEADLINE, Sandbox, until};
+use crate::support::{BINARY, DEADLINE, Sandbox, await_status};
 
 const FOLDER: &str = "release-0.2";
 const HEAD: &str = "83:7d74bd1e749e32452ca4949004e6ff10140571945ca645f3e06e8ec190dc6445";
@@ -59,7 +59,7 @@ impl Running {
         let is_held_back =
             |it: &Status| it.reason.as_ref().is_some_and(|it| it.starts_with("held back"));
         node.until("it votes, or its record is a copy", |it| it.voting || is_held_back(it));
-        let last = crate::history::status(&node.api).unwrap();
+        let last = crate::support::status(&node.api).unwrap();
         if !last.voting {
             run(&format!("resume --home home --at {}:{}", last.height, last.hash));
         }
@@ -70,7 +70,7 @@ impl Running {
                 && it.seat.as_ref().is_some_and(|it| it.own)
                 && !it.record_lost
         });
-        let first = crate::history::status(&node.api).unwrap().height;
+        let first = crate::support::status(&node.api).unwrap().height;
         node.until("it has a block of that version", |it| it.height > first);
         node.stop();
         fs::remove_file(sandbox.path("home.log")).unwrap();
@@ -125,13 +125,13 @@ impl Running {
     pub fn voting(sandbox: &Sandbox) -> Self {
         let node = Self::start(sandbox, "home", None);
         node.until("it votes", |it| it.voting);
-        let first = crate::history::status(&node.api).unwrap().height;
+        let first = crate::support::status(&node.api).unwrap().height;
         node.until("it commits", |it| it.height > first);
         node
     }
 
     pub fn until(&self, what: &str, holds: impl Fn(&Status) -> bool) {
-        until(what, || block_on(async { Ok(self.api.status().await?) }).is_ok_and(|it| holds(&it)));
+        await_status(&self.api, what, holds);
     }
 
     pub fn stop(self) {

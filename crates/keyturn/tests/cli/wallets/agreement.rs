@@ -11,11 +11,11 @@ use super::files_of_payments::write;
 use super::pay_one;
 use super::{balance, shell, with_bank};
 use crate::current_state::frozen;
-use crate::history::{follower, status};
+use crate::history::follower;
 use crate::operators::{activation, api, get, pass};
 use crate::paying::short_window;
 use crate::relay::{Fault, Relay};
-use crate::support::{Sandbox, quick, until, wait_blocks};
+use crate::support::{Sandbox, quick, status, until, wait_blocks};
 
 const HOLD: &str = "transfer --from bank --to test:1 --amount 5 --hold 600 --reference H";
 

@@ -1,13 +1,13 @@
 //! The gateways that a run's payments go through.
 
 use std::fs::File;
-use std::process::{Child, Command, Stdio};
+use std::process::Stdio;
 use std::thread;
 
 use anyhow::ensure;
 use keyturn::failure::Result;
 use keyturn::load::{Endpoint, Endpoints};
-use keyturn::localnet::{Localnet, free_ports};
+use keyturn::localnet::{Killed, Localnet, free_ports};
 
 use super::clients::Traffic;
 use super::testbed::Testbed;
@@ -28,7 +28,7 @@ pub struct Gateways {
 /// The processes are killed when this is dropped.
 pub struct Running {
     pub endpoints: Vec<Endpoint>,
-    processes: Vec<Child>,
+    processes: Vec<Killed>,
 }
 
 impl Gateways {
@@ -66,10 +66,7 @@ impl Running {
         is_http1: bool,
     ) -> Result<()> {
         let keyturn = |words: String| {
-            let mut command = Command::new(&localnet.binary);
-            command.args(words.split_whitespace()).current_dir(&localnet.dir);
-            command.env("KEYTURN_NETWORK", localnet.network_file());
-            command.env_remove("KEYTURN_GENESIS").env_remove("KEYTURN_NODES");
+            let mut command = localnet.command(&Vec::from_iter(words.split_whitespace()));
             command.env("XDG_STATE_HOME", localnet.dir.join(format!("state{index}")));
             command
         };
@@ -91,20 +88,12 @@ impl Running {
             "gateway --from bank{index} --listen {address} --token-file token{index}"
         ));
         let log = File::create(localnet.dir.join(format!("gateway{index}.log")))?;
-        self.processes.push(gateway.stdout(Stdio::null()).stderr(log).spawn()?);
+        self.processes.push(Killed::spawn(gateway.stdout(Stdio::null()).stderr(log))?);
         self.endpoints.push(Endpoint {
             url: format!("http://{address}").parse()?,
             token,
             is_http1,
         });
         Ok(())
-    }
-}
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        for process in &mut self.processes {
-            drop(process.kill().and_then(|()| process.wait()));
-        }
     }
 }

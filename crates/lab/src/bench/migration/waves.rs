@@ -12,7 +12,6 @@ use tokio::time::{Instant, sleep_until};
 use super::operators::Timetable;
 use super::testbed::Testbed;
 use super::topology::{Topology, WAVES};
-use crate::probe::await_status;
 
 /// A wave stays down for an activation that is due within this many blocks, and for a few after it.
 const BLOCKS_AHEAD: u64 = 16;
@@ -58,7 +57,7 @@ pub async fn roll(
         for &(_, at) in &timetable.activations {
             let near = at.back(BLOCKS_AHEAD)..at + BLOCKS_PAST;
             let is_clear = |status: &Status| !near.contains(&status.height);
-            await_status(localnet, topology.witness(), "passed an activation", is_clear).await?;
+            localnet.await_status(topology.witness(), "passed an activation", is_clear).await?;
         }
         localnet.kill(&members)?;
         let started_s = now();

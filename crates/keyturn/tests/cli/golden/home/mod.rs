@@ -6,19 +6,19 @@ mod keeping;
 
 use std::fs;
 use std::path::Path;
-use std::process::{Child, Stdio};
+use std::process::Stdio;
 
-use keyturn::localnet::free_ports;
+use keyturn::localnet::{Killed, free_ports};
 use keyturn_api::Status;
 use keyturn_chain::Height;
 use keyturn_client::Node;
 use keyturn_node::{Config, Home};
 
-use crate::support::{Sandbox, ask, until};
+use crate::support::{Sandbox, status, until};
 
 /// A node's process, which ends when this is dropped.
 struct Running {
-    child: Child,
+    child: Killed,
     home: Home,
     api: Node,
 }
@@ -42,7 +42,7 @@ impl Running {
         let mut command = sandbox.command("keyturn");
         command.args(["node", "--home"]).arg(home.dir()).stdout(Stdio::null()).stderr(log);
         let api = Node::new(&home.config().unwrap_or_default().api_url()).unwrap();
-        Self { child: command.spawn().unwrap(), home: home.clone(), api }
+        Self { child: Killed::spawn(&mut command).unwrap(), home: home.clone(), api }
     }
 
     fn log(&self) -> String {
@@ -51,8 +51,7 @@ impl Running {
 
     /// Only a node that has said that it listens is asked.
     fn status(&self) -> Option<Status> {
-        let status = || ask(async { Ok(self.api.status().await?) }).ok();
-        self.log().contains("starting").then(status)?
+        self.log().contains("starting").then(|| status(&self.api))?
     }
 
     /// Its error, if it has stopped.
@@ -80,11 +79,5 @@ impl Running {
             self.error().is_some()
         });
         self.error().unwrap()
-    }
-}
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        let _ = self.child.kill().and_then(|()| self.child.wait());
     }
 }
