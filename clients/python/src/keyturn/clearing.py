@@ -6,25 +6,18 @@ from enum import IntEnum
 from typing import Self
 
 from .details import NO_DETAILS, Details
-from .encoding import U32, U64, Decoder, Hash, ShortBytes, encode
+from .encoding import U32, U64, Hash, ShortText
 from .errors import require
 from .references import Reference
 
 
-class AssetCode(str):
+class AssetCode(ShortText):
     __slots__ = ()
 
     def __new__(cls, text: str) -> Self:
         is_code = isinstance(text, str) and re.fullmatch("[A-Z][A-Z0-9]{0,11}", text) is not None
         require(is_code, f"{text!r:.40} is not 1 to 12 capitals and digits, with a capital first")
         return super().__new__(cls, text)
-
-    def to_bytes(self) -> bytes:
-        return encode(self.encode(), ShortBytes)
-
-    @classmethod
-    def read_from(cls, decoder: Decoder) -> Self:
-        return cls(decoder.take(decoder.number(1)).decode("latin-1"))
 
 
 class Suspension(IntEnum):

@@ -17,7 +17,7 @@ from itertools import groupby
 from operator import or_
 from struct import Struct
 from types import NoneType, UnionType
-from typing import Annotated, Any, TypeVar, Union, cast, get_args, get_origin, get_type_hints
+from typing import Annotated, Any, Self, TypeVar, Union, cast, get_args, get_origin, get_type_hints
 
 from .errors import Invalid, require
 
@@ -90,6 +90,19 @@ class Decoder:
             raise Invalid(f"the encoding has the unknown variant {index}")
         self.at += 1
         return index
+
+
+class ShortText(str):
+    """One that is encoded as `ShortBytes`."""
+
+    __slots__ = ()
+
+    def to_bytes(self) -> bytes:
+        return encode(self.encode(), ShortBytes)
+
+    @classmethod
+    def read_from(cls, decoder: Decoder) -> Self:
+        return cls(decoder.take(decoder.number(1)).decode("latin-1"))
 
 
 @dataclass(frozen=True, slots=True)

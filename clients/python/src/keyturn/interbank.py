@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Self
 
 from .clearing import End
-from .encoding import U8, U64, Decoder, Hash, ShortBytes, encode
+from .encoding import U8, U64, Decoder, Hash, ShortText, encode
 from .errors import require
 from .hashing import digest
 
@@ -14,7 +14,7 @@ _BIC = "[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{5}"
 _MEMBER_ID = "[!-9;-`{-~]{1,35}:[!-`{-~]{1,35}"
 
 
-class Agent(str):
+class Agent(ShortText):
     """A BIC of eleven letters, or `SYSTEM:ID`, in capitals."""
 
     __slots__ = ()
@@ -23,13 +23,6 @@ class Agent(str):
         is_agent = isinstance(text, str) and re.fullmatch(f"{_BIC}|{_MEMBER_ID}", text) is not None
         require(is_agent, f"{text!r:.80} is neither a BIC of eleven letters nor SYSTEM:ID")
         return super().__new__(cls, text)
-
-    def to_bytes(self) -> bytes:
-        return encode(self.encode(), ShortBytes)
-
-    @classmethod
-    def read_from(cls, decoder: Decoder) -> Self:
-        return cls(decoder.take(decoder.number(1)).decode("latin-1"))
 
 
 class ReasonCode(str):
