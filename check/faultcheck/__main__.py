@@ -14,7 +14,7 @@ from keyturn.errors import KeyturnError
 
 from .apart import layout, operators
 from .apart.host import Host
-from .driver import banks, forger, loopback, machines, network, scenario, storms
+from .driver import banks, forger, loopback, machines, network, prehistory, scenario, storms
 from .driver.faults import Faults
 from .judge.verdicts import judge
 from .program import Stuck, attempt, wait
@@ -35,6 +35,8 @@ async def _run(args: argparse.Namespace) -> list[Stuck]:
     ) as net:
         with forger.running(net) as rival:
             await storms.false_start(net, Random(args.seed))
+            release = args.from_release
+            past = await prehistory.live_through(net, release) if release else None
 
             async def inject(tap: Tap) -> None:
                 async with (
@@ -43,7 +45,7 @@ async def _run(args: argparse.Namespace) -> list[Stuck]:
                 ):
                     with (args.out / TIMELINE).open("w", encoding="utf-8") as timeline:
                         faults = Faults(net, tap, timeline, Random(args.seed))
-                        await scenario.play(faults, rival, args.rounds)
+                        await scenario.play(faults, rival, args.rounds, args.closed, past)
 
             return await record(net.directory, [], args.out, args.seed, args.rate, inject)
 
@@ -115,6 +117,7 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument("--prune", action="store_true", help="half of the nodes prune")
     run.add_argument("--rounds", type=int, default=1, help="how often each episode is played")
     run.add_argument("--from-release", type=Path, help="an earlier `keyturn`, to upgrade from")
+    run.add_argument("--closed", action="store_true", help="close the network first, not last")
     run.add_argument("--gateway-rate", type=float, default=6, help="stories a second; 0 for none")
     watch = commands.add_parser("record", help="record a running network")
     watch.add_argument("--network", type=Path, required=True, help="holds network.json")
@@ -159,6 +162,8 @@ def main(argv: list[str] | None = None) -> int:
             parser.error(f"--validators must be from 4 to {most} on these hosts")
         if args.gateway_rate < 0:
             parser.error("--gateway-rate must be 0 or more")
+        if args.closed and args.machines:
+            parser.error("--closed needs loopback, since nodes send no pass in the clear")
         if args.round_trip_ms and not args.machines:
             parser.error("--round-trip-ms needs --machines")
     if args.command == "found" and not 4 <= len(args.validators) <= layout.MAX_VALIDATORS:

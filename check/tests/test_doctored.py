@@ -14,9 +14,11 @@ from faultcheck.judge import (
     disks,
     handovers,
     inclusion,
+    interbank,
     isolation,
     money,
     nodes,
+    privacy,
     progress,
     seats,
     version_3,
@@ -597,6 +599,11 @@ def one_holders_draft_is_paid(r: Record) -> Record:
     return answering(r, last(r, "treasury"), **{"one holder's file": {"unpaid": []}})
 
 
+@breaks(version_4.treasury_pays_once, "the voided draft")
+def a_voided_draft_is_paid(r: Record) -> Record:
+    return answering(r, last(r, "treasury"), **{"voided draft": {"unpaid": []}})
+
+
 @breaks(version_4.treasury_pays_once, "it left")
 def a_treasury_pays_a_row_twice(r: Record) -> Record:
     old = last(r, "treasury")
@@ -704,7 +711,7 @@ def test_only_a_gap_on_a_failed_disk_is_no_pruning(
 
 
 def test_every_rule_has_a_doctored_record() -> None:
-    """Those of version 5 have theirs in `test_short_run.py` and `test_gateways.py`."""
-    later = {module.__name__ for module in (dates, handovers, seats, version_5)}
+    """Those of version 5 have theirs in `test_short_run.py`, and those of banks in two more files."""
+    later = {module.__name__ for module in (dates, handovers, interbank, privacy, seats, version_5)}
     later |= {it.__module__ for it in RULES if ".gateway_" in it.__module__}
     assert {rule for rule, _, _ in CASES} == {it for it in RULES if it.__module__ not in later}

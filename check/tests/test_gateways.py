@@ -1,66 +1,26 @@
 """Each rule about gateways must fail on a real record in which one thing is changed."""
 
 import math
-import re
 from dataclasses import replace
 
 import pytest
+from doctoring import registrar, violations
 
 from faultcheck.judge import gateway_payments as payments
 from faultcheck.judge import gateway_reads as reads
 from faultcheck.judge import gateway_service as service
-from faultcheck.judge.books import Books, bank, name_of
+from faultcheck.judge.books import bank
 from faultcheck.judge.facts import Facts
-from faultcheck.judge.verdicts import RULES, apply
+from faultcheck.judge.verdicts import RULES
 from keyturn.accounts import Role
 
 CASES = []
-
-
-def breaks(rule, words):
-    def register(doctor):
-        CASES.append((rule, words, doctor))
-        return doctor
-
-    return register
+breaks = registrar(CASES)
 
 
 @pytest.fixture(scope="module")
 def proved(short_run):
     return Facts(short_run)
-
-
-class Copy:
-    """The record's calls and its banks' entries, for a test to change."""
-
-    def __init__(self, facts):
-        self.books = facts.books
-        self.calls = list(facts.record.calls)
-        self.entries = {account: list(own) for account, own in facts.books.entries.items()}
-
-    def last(self, route, choice=lambda _: True, status=200):
-        fit = (it for it in reversed(self.calls) if (it.route, it.status) == (route, status))
-        return next(filter(choice, fit))
-
-    def change(self, call, **fields):
-        self.calls[self.calls.index(call)] = replace(call, **fields)
-
-    def answer(self, call, **fields):
-        self.change(call, answer=call.answer | fields)
-
-    def drop(self, choice):
-        self.calls = [it for it in self.calls if not choice(it)]
-
-    def rewrite(self, route, pattern, replacement):
-        call = self.last(route, lambda it: re.search(pattern, it.answer))
-        self.change(call, answer=re.sub(pattern, replacement, call.answer, count=1))
-
-    def settled(self):
-        """A plain payment's call, and its entry."""
-        call = self.last(
-            "pay", lambda it: it.answer["outcome"] == "settled" and "hold" not in it.args["body"]
-        )
-        return call, self.books.outcome(name_of(call, call.args["body"]["reference"]))
 
 
 @breaks(payments.pay_once, "it has 2 outcomes")
@@ -260,12 +220,7 @@ def a_hold_is_called_open_after_its_end(copy):
 
 @pytest.mark.parametrize(("rule", "words", "doctor"), CASES, ids=[c[2].__name__ for c in CASES])
 def test_the_rule_fails(proved, rule, words, doctor):
-    doctor(copy := Copy(proved))
-    true, proved.books = proved.books, Books(copy.entries, copy.calls)
-    try:
-        assert any(words in violation for violation in apply(rule, proved).violations)
-    finally:
-        proved.books = true
+    assert any(words in violation for violation in violations(proved, rule, doctor))
 
 
 def test_every_rule_has_a_doctored_record():

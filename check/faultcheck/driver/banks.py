@@ -17,17 +17,16 @@ from ..recorder.callers import Callers
 from ..recorder.closing import await_rejoin, read_statement
 from ..recorder.desk import Bank, Desk
 from ..recorder.tap import Tap
-from .gateway import DIRECTORY, FAULTS, Gateway
+from .gateway import FAULTS, NAMED_NODES, Gateway
 from .governance import insist
-from .network import Network
+from .network import DIRECTORY, GATEWAY_PORTS, Network
 from .relays import HOST
 
 AGENTS = ["ALDRDEFFXXX", "BRCHFRPPXXX"]
 COPIES = 2
-# Those below are the forger's.
-FIRST_SPARE = 100
-NAMED_NODES = 4
+SECRET = "member.secret"
 REKEY_AT_TURN = 8
+ROTATE_EVERY_TURNS = 6
 CALM_EVERY_TURNS = 24
 CALM_S = 70
 
@@ -37,6 +36,7 @@ async def serving(net: Network, tap: Tap, random: Random, rate: float) -> AsyncI
     if not rate:
         yield
         return
+    tap.has_banks = True
     banks = [await _open(net, tap, number) for number in range(len(AGENTS))]
     rows = "".join(f"{bank.agent},{bank.account}\n" for bank in banks)
     (net.directory / DIRECTORY).write_text(f"agent,account\n{rows}")
@@ -51,7 +51,8 @@ async def serving(net: Network, tap: Tap, random: Random, rate: float) -> AsyncI
                 await stack.enter_async_context(copy.running(_wallet(net, bank.agent)))
             callers.append(Callers(tap, desk, bank, other, Random(random.random())))
             work.append(asyncio.create_task(callers[-1].work(rate / len(banks))))
-            harm.append(asyncio.create_task(_harm(net, copies, Random(random.random()), over)))
+            harming = _harm(net, bank, copies, Random(random.random()), over)
+            harm.append(asyncio.create_task(harming))
         stack.push_async_callback(_cancel, [*work, *harm])
         try:
             try:
@@ -81,8 +82,7 @@ async def _open(net: Network, tap: Tap, number: int) -> Bank:
     await keyturn("member", "key", "--from", wallet, "--no-publish")
     await keyturn("account", "open", wallet, "--from", "test:988", "--amount", FUNDS, *net.options)
     copies = range(COPIES * number, COPIES * (number + 1))
-    ports = {copy: net.hosts.spare(FIRST_SPARE + copy).rpartition(":")[2] for copy in copies}
-    addresses = {copy: f"{HOST}:{port}" for copy, port in ports.items()}
+    addresses = {copy: f"{HOST}:{net.spare_port(GATEWAY_PORTS[copy])}" for copy in copies}
     return Bank(made["id"], AGENTS[number], is_dated, addresses)
 
 
@@ -91,17 +91,27 @@ def _named(net: Network, random: Random) -> list[int]:
     return random.sample([0, *random.sample(net.nodes[1:], NAMED_NODES - 1)], NAMED_NODES)
 
 
-async def _harm(net: Network, copies: list[Gateway], random: Random, over: asyncio.Event) -> None:
+async def _harm(
+    net: Network, bank: Bank, copies: list[Gateway], random: Random, over: asyncio.Event
+) -> None:
     """Each kind of fault comes before any comes again, and strikes one copy or both."""
     deck: list[str] = []
     for turn in count():
         # Some processes must live long enough to see a window pass, or a committee change.
         is_calm = turn % CALM_EVERY_TURNS == CALM_EVERY_TURNS - 1
-        await wait(over, CALM_S if is_calm else random.uniform(1, 6))
+        await wait(over, random.uniform(1, 6))
+        calm_until, had_register = now() + CALM_S * is_calm, net.has_register
+        while now() < calm_until and not over.is_set() and had_register == net.has_register:
+            await wait(over, 1)
         if over.is_set() and turn > REKEY_AT_TURN:
             return
         if turn == REKEY_AT_TURN:
             await _rekey(net, copies)
+        if net.has_register and bank.published > now():
+            await insist("member", "key", "--from", copies[0].wallet, *net.options)
+            bank.published = now()
+        elif bank.takes_messages() and turn % ROTATE_EVERY_TURNS == 0:
+            await _rotate(net, copies)
         kind = (deck := deck or random.sample(FAULTS, len(FAULTS))).pop()
         async with AsyncExitStack() as stack:
             for copy in random.sample(copies, random.choice([1, 1, COPIES])):
@@ -117,6 +127,18 @@ async def _rekey(net: Network, copies: list[Gateway]) -> None:
         shutil.copytree(first.wallet / "keys", copy.wallet / "keys", dirs_exist_ok=True)
         await copy.flush()
     await insist(*rekey, "--keys", keys)
+
+
+async def _rotate(net: Network, copies: list[Gateway]) -> None:
+    """Every copy has the new message key before it is published."""
+    first, *rest = copies
+    key = ("member", "key", "--from", first.wallet, *net.options)
+    await insist(*key, "--rotate", "--no-publish")
+    for copy in rest:
+        new = Path(shutil.copy(first.wallet / SECRET, copy.wallet / f"{SECRET}.new"))
+        new.replace(copy.wallet / SECRET)
+        await copy.flush()
+    await insist(*key)
 
 
 async def _wind_down(

@@ -10,14 +10,18 @@ from keyturn.keys import Keys
 from ..program import attempt, keyturn, until
 from ..record import REJOIN_LIMIT_S, now
 from ..recorder.closing import await_rejoin
+from ..recorder.iso20022 import CURRENCY
 from . import episodes
+from .episodes import Episode
 from .faults import Faults
 from .governance import activate_under_faults, activation, await_pending, insist, propose, register
-from .network import EPOCH_BLOCKS
+from .network import DIRECTORY, EPOCH_BLOCKS
 from .storms import storm
 from .treasury import restored_wallet
 
 LATE_STORIES = 40
+CREDIT_TRANSFERS = 16
+ISSUER = "test:987"
 
 
 async def upgrade(f: Faults) -> None:
@@ -63,9 +67,37 @@ async def to_lattice(f: Faults) -> None:
 
 
 async def to_version_7(f: Faults) -> None:
+    """The banks turn to credit transfers while a window passes, so that no node recalls the invoice."""
     async with restored_wallet(f):
-        await _raise_the_version(f, 7)
+        raised = await _raise_the_version(f, 7)
         await await_rejoin(f.tap)
+        if f.tap.has_banks:
+            await _start_the_register(f)
+            await credit_transfers(f, episodes.repeated_kills, episodes.split_with_no_quorum)
+        await f.blocks(raised + f.tap.genesis.window_blocks + 1 - f.tap.height)
+        await await_rejoin(f.tap)
+
+
+async def _start_the_register(f: Faults) -> None:
+    asset = ("--asset", CURRENCY, "--decimals", 2, "--issuer", ISSUER, *f.net.options)
+    await activation(f, 0, await propose(f, f.net.nodes, *asset))
+    await insist("member", "import", f.net.directory / DIRECTORY, "--from", ISSUER, *f.net.options)
+    await insist("member", "start", "--from", ISSUER, *f.net.options)
+    f.net.has_register = True
+
+
+async def credit_transfers(f: Faults, *faults: Episode) -> None:
+    """Each fault comes while the banks have some open."""
+    for fault in (*faults, episodes.power_cut):
+        await _await_credit_transfers(f)
+        await fault(f)
+        await await_rejoin(f.tap)
+    await _await_credit_transfers(f)
+
+
+async def _await_credit_transfers(f: Faults) -> None:
+    goal = f.tap.credit_transfers + CREDIT_TRANSFERS * f.tap.has_banks
+    await until(lambda: f.tap.credit_transfers >= goal, 2 * REJOIN_LIMIT_S, "credit transfers")
 
 
 async def outlast_a_window(f: Faults) -> None:
@@ -95,8 +127,8 @@ async def _late_stories(f: Faults) -> None:
     await until(lambda: f.tap.late_stories >= goal, REJOIN_LIMIT_S, "late repeats")
 
 
-async def _raise_the_version(f: Faults, version: int) -> None:
-    """The operators approve it during a storm, and try again whatever fails."""
+async def _raise_the_version(f: Faults, version: int) -> int:
+    """The operators approve it during a storm, and try again whatever fails. Returns its height."""
     first, *rest = (f.net.home_options([node]) for node in f.net.nodes)
     made = await keyturn("schedule", "propose", *first, "--protocol-version", version)
     approve = ("schedule", "approve", "--proposal", made["proposal"])
@@ -104,7 +136,7 @@ async def _raise_the_version(f: Faults, version: int) -> None:
     await await_rejoin(f.tap)
     await f.blocks(3)
     await activate_under_faults(f, f.random.choice(f.net.nodes), episodes.STALLS)
-    await activation(f, 0, made["proposal"])
+    return await activation(f, 0, made["proposal"])
 
 
 async def freeze_and_thaw(f: Faults) -> None:

@@ -14,13 +14,13 @@ from ..record import COMMIT_LIMIT_S, now
 from ..recorder.desk import TOKEN, Bank, Desk
 from ..recorder.iso20022 import CURRENCY
 from .disk import Disk
-from .network import Network
+from .network import DIRECTORY, GATEWAY_RELAY_PORTS, Network
 from .relays import HOST, Relays
 
 FAULTS = ["kill", "power_loss", "replaced", "stop", "pause", "silent_links", "closed_links"]
-DIRECTORY = "agents.csv"
 # Its own end of each link. The other is a node's number.
 OWN = -1
+NAMED_NODES = 4
 RESTART_AFTER_S = 0.2
 # It answers the payments that it has before it exits, and gives each of them 30 s.
 STOP_LIMIT_S = 2 * COMMIT_LIMIT_S
@@ -37,7 +37,9 @@ class Gateway:
         self._log = net.directory / f"logs/{self._home.name}.log"
         self._disk = Disk(self._home) if net.hosts.disks else None
         self._nodes = nodes
-        self._relays = Relays({(OWN, node): (0, net.hosts.api(node)) for node in nodes})
+        ports = map(net.spare_port, GATEWAY_RELAY_PORTS[NAMED_NODES * number :])
+        ends = zip(nodes, ports, strict=False)
+        self._relays = Relays({(OWN, node): (port, net.hosts.api(node)) for node, port in ends})
         self._process: subprocess.Popen[bytes] | None = None
         self._started = 0.0
         self._is_harmed = False
@@ -116,7 +118,8 @@ class Gateway:
         command = [binary(), "gateway", "--from", self.wallet, *self._net.options]
         command += ["--node", ",".join(urls), "--listen", self._bank.gateways[self._number]]
         command += ["--token-file", self._home / "token", "--currency", CURRENCY]
-        command += ["--directory", self._net.directory / DIRECTORY]
+        if not self._net.has_register:
+            command += ["--directory", self._net.directory / DIRECTORY]
         environment = os.environ | {"XDG_STATE_HOME": f"{self._home.resolve()}/state"}
         with self._log.open("a") as log:
             self._started = now()

@@ -20,11 +20,17 @@ from ..record import COMMIT_LIMIT_S
 from . import files, loopback, store
 from .hosts import Hosts
 from .machines import Machines
+from .relays import HOST, Relays
 
 BLOCK_MS = 200
 EPOCH_BLOCKS = 10
 # Inside the window no body is pruned and no repeat is late, and the default one is longer than a run.
 WINDOW_BLOCKS = 300
+DIRECTORY = "agents.csv"
+# The numbers of the spare ports. Those below are the forger's.
+GATEWAY_PORTS = range(100, 104)
+GATEWAY_RELAY_PORTS = range(104, 120)
+FIRST_DOOR_PORT = 120
 
 
 async def init(
@@ -35,10 +41,10 @@ async def init(
     api: Callable[[int], str],
     program: Path | None = None,
 ) -> None:
-    """Writes a network that lists those addresses for it."""
+    """Writes a network that lists those addresses for it. An earlier `program` starts on version 4."""
     shape = ["--validators", count, "--accounts", 1000, "--base-port", 7600]
     pace = ["--block-ms", BLOCK_MS, "--epoch-blocks", EPOCH_BLOCKS]
-    rules = ["--window-blocks", WINDOW_BLOCKS, "--protocol-version", 6]
+    rules = ["--window-blocks", WINDOW_BLOCKS, "--protocol-version", 4 if program else 6]
     await tool(program or binary(), "localnet", "init", "--dir", directory, *shape, *pace, *rules)
     (directory / "logs").mkdir(exist_ok=True)
     listing = json.loads((directory / "network.json").read_text())
@@ -92,6 +98,8 @@ class Network:
         self.options = ("--network", directory / "network.json")
         self.outdated: dict[int, Path] = {}
         """The program of each node that still runs an earlier release."""
+        self.has_register = False
+        self._doors = Relays({})
         self._homes = homes
         self._prune = prune
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
@@ -101,6 +109,33 @@ class Network:
 
     def home_options(self, nodes: list[int]) -> list[object]:
         return [word for node in nodes for word in ("--home", self.home(node))]
+
+    def spare_port(self, number: int) -> int:
+        return int(self.hosts.spare(number).rpartition(":")[2])
+
+    def _door(self, node: int) -> str:
+        """Where the command line reaches a closed network's node, since it sends passes only to loopback."""
+        is_near = self.hosts.api(node).startswith(HOST)
+        door = f"{HOST}:{self.spare_port(FIRST_DOOR_PORT + node)}"
+        return f"http://{self.hosts.api(node) if is_near else door}"
+
+    async def open_doors(self) -> list[str]:
+        """Lists them in `network.json`, and returns their URLs."""
+        far = (node for node in self.nodes if not self.hosts.api(node).startswith(HOST))
+        self._doors = Relays(
+            {(-1, n): (self.spare_port(FIRST_DOOR_PORT + n), self.hosts.api(n)) for n in far}
+        )
+        await self._doors.start()
+        file, urls = self.directory / "network.json", [*map(self._door, self.nodes)]
+        listing = json.loads(file.read_text())
+        for validator, url in zip(listing["validators"], urls, strict=True):
+            validator["api"] = url
+        (new := file.with_suffix(".new")).write_text(json.dumps(listing))
+        new.replace(file)
+        return urls
+
+    async def close_doors(self) -> None:
+        await self._doors.close()
 
     async def found(self, release: Path | None) -> None:
         addresses = self.hosts.p2p, self.hosts.api
@@ -250,6 +285,9 @@ class Network:
         # Announced addresses would lead around the relays.
         discover = self.hosts.peer(0, 1) == self.hosts.p2p(1)
         text = config(validator, *own, [*peers, *strangers], discover)
+        if node not in self.outdated:
+            relays = (f"http://{HOST}:{self.spare_port(it)}" for it in GATEWAY_RELAY_PORTS)
+            text += f"api_urls = {json.dumps([self._door(node), *relays])}\n"
         text += history(validator, self._prune, peers, self.hosts.api(0), bool(self.outdated))
         (self.home(node) / "config.toml").write_text(text)
 
@@ -268,5 +306,6 @@ async def running(
         objects = await stack.enter_async_context(store.running(hosts.store()))
         net = Network(directory, homes, hosts, objects, prune)
         stack.callback(net.close)
+        stack.push_async_callback(net.close_doors)
         await net.found(release)
         yield net

@@ -16,7 +16,7 @@ class Relays:
     """One for each pair of a dialer and a target."""
 
     def __init__(self, routes: dict[Direction, tuple[int, str]]) -> None:
-        """A route is the relay's own port, or 0 for any, and the target's address."""
+        """A route is the relay's own port, and the target's address."""
         self._routes = routes
         self._open = {way: asyncio.Event() for pair in routes for way in (pair, pair[::-1])}
         self._servers: dict[Direction, asyncio.Server] = {}

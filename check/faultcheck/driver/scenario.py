@@ -3,11 +3,12 @@
 from ..program import say, until
 from ..record import REJOIN_LIMIT_S, now
 from ..recorder.closing import await_rejoin
-from . import archive, changes, episodes
+from . import archive, changes, closure, episodes
 from .episodes import Episode
 from .faults import Faults
 from .follower import follow_payments
 from .forger import Forger
+from .prehistory import Prehistory
 from .standby import power_cut_with_signers, signer_failover, unstored_votes
 from .storms import storm
 from .treasury import treasury
@@ -31,16 +32,32 @@ OPENINGS: list[Episode] = [
     changes.late_repeats,
 ]
 
+CLOSING: list[Episode] = [
+    closure.close_the_network,
+    closure.disks_from_before_the_closing,
+    closure.bar_old_keys,
+    episodes.replaced_machines,
+    changes.credit_transfers,
+]
 
-async def play(f: Faults, forger: Forger, rounds: int) -> None:
+
+async def play(
+    f: Faults, forger: Forger, rounds: int, closes_first: bool, past: Prehistory | None
+) -> None:
     """Plays each episode `rounds` times. With three rounds, each comes once in every era."""
     await f.back_up(f.net.nodes)
     await await_rejoin(f.tap)
-    for opening in [changes.upgrade] * bool(f.net.outdated) + OPENINGS:
+    openings = [changes.upgrade, *OPENINGS, past.come_back_to_it] if past else OPENINGS
+    for opening in openings + [changes.to_version_7, *CLOSING] * closes_first:
         await _play(f, opening)
-    if rounds == 0:
+    if rounds:
+        await _play_the_eras(f, forger, rounds, closes_first)
+    else:
         f.tap.report(0, "no_migrations", {}, now(), {})
-        return
+    await closure.search_for_names(f)
+
+
+async def _play_the_eras(f: Faults, forger: Forger, rounds: int, is_closed: bool) -> None:
     playable = [*episodes.FAULTS, *episodes.TASKS, follow_payments, signer_failover]
     playable += episodes.NEED_DISKS if f.net.hosts.disks else []
     shuffled = f.random.sample(playable, len(playable))
@@ -54,14 +71,16 @@ async def play(f: Faults, forger: Forger, rounds: int) -> None:
             await _play(f, ending)
     if f.net.hosts.disks:
         await _play(f, power_cut_with_signers)
-    # This comes late, so that the version of a new network has all three eras.
-    await _play(f, changes.to_version_7)
+    if not is_closed:
+        # This comes late, so that version 6 has all three eras.
+        await _play(f, changes.to_version_7)
     await _play(f, storm)
     if f.net.prunes(f.net.archivers[0]):
         # By now the store has the nodes' only copy, so they must mend it from another node.
         await _play(f, archive.damaged_store)
     await _play(f, archive.inspect_the_store)
-    await _play(f, forger.tempt)
+    for episode in [forger.tempt] + CLOSING * (not is_closed):
+        await _play(f, episode)
 
 
 async def _play(f: Faults, episode: Episode) -> None:

@@ -4,6 +4,7 @@ import asyncio
 import shutil
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
+from pathlib import Path
 from typing import Any
 
 from ..program import attempt, keyturn, until
@@ -11,6 +12,7 @@ from ..record import COMMIT_LIMIT_S, now
 from ..recorder.closing import await_rejoin
 from . import episodes
 from .faults import Faults
+from .network import Network
 
 FUNDS = 1_000_000
 # More than one bulk holds, so the draft is a row of long orders.
@@ -24,14 +26,22 @@ async def restored_wallet(f: Faults) -> AsyncIterator[None]:
     payer = (await keyturn("account", "new", wallet, "--suite", "hybrid"))["id"]
     await keyturn("account", "open", wallet, "--from", "test:991", "--amount", FUNDS, *network)
     backup = shutil.copytree(wallet, wallet.with_name("backup"))
-    invoice = ("transfer", "--to", "test:990", "--amount", 7, "--reference", "INV-1", *network)
-    first = await keyturn(*invoice, "--from", wallet)
+    first = await keyturn(*invoice(f.net, wallet))
     yield
-    await keyturn("transfer", "--from", "test:991", "--to", wallet, "--amount", 1, *network)
-    began, again = now(), await attempt(*invoice, "--from", backup)
+    await repeat_from_backup(f, backup, payer, first)
+
+
+def invoice(net: Network, wallet: Path) -> tuple[object, ...]:
+    payment = ("--to", "test:990", "--amount", 7, "--reference", "INV-1")
+    return ("transfer", *payment, "--from", wallet, *net.options)
+
+
+async def repeat_from_backup(f: Faults, backup: Path, payer: str, first: dict[str, Any]) -> None:
+    await keyturn("transfer", "--from", "test:991", "--to", payer, "--amount", 1, *f.net.options)
+    began, again = now(), await attempt(*invoice(f.net, backup))
     args = {"payer": payer, "rest": FUNDS - 7 + 1}
     f.tap.report(0, "restored", args, began, {"first": first, "again": again})
-    await _prove_balance(f, payer)
+    await prove_balance(f, payer)
 
 
 async def treasury(f: Faults) -> None:
@@ -86,10 +96,10 @@ async def treasury(f: Faults) -> None:
     steps["file again"] = await submit("rows")
     rest = FUNDS - ROWS * (ROWS + 1) // 2 - 2
     f.tap.report(0, "treasury", {"payer": payer, "rest": rest}, began, steps)
-    await _prove_balance(f, payer)
+    await prove_balance(f, payer)
 
 
-async def _prove_balance(f: Faults, payer: str) -> None:
+async def prove_balance(f: Faults, payer: str) -> None:
     """Waits until a second payment would have committed."""
     height = f.tap.height + 3
     await until(lambda: f.tap.votes_above(0, height), COMMIT_LIMIT_S, f"block {height}")

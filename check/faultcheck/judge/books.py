@@ -6,6 +6,7 @@ from typing import Any
 
 from keyturn.accounts import Entry, Role
 from keyturn.encoding import from_hex
+from keyturn.interbank import Committed
 from keyturn.references import make_reference
 
 from ..record import Exchange
@@ -13,7 +14,10 @@ from ..record import Exchange
 Name = tuple[bytes, bytes]
 """An account and a reference. No caller gives one reference two times of creation."""
 
-ORDERED = (Role.PAYER, Role.RESERVER, Role.CANCELLER)
+ORDERED = (Role.PAYER, Role.RESERVER, Role.CANCELLER, Role.TELLER)
+# How the references of returns begin, and those of messages with no money.
+RETURNS = b"\xffretrn"
+TELLINGS = b"\xffnotes"
 
 
 class Books:
@@ -25,7 +29,9 @@ class Books:
         self.ends: dict[Name, list[Entry]] = defaultdict(list)
         """Those of each hold, likewise."""
         self.holds: dict[bytes, tuple[bytes, Entry]] = {}
-        """The sender and its entry, by id."""
+        """The sender and its entry, by id. These have no message."""
+        self.credit_transfers: dict[Name, Entry] = {}
+        """The sender's entry of each hold that has one."""
         for account, own in entries.items():
             for entry in own:
                 if entry.role in ORDERED:
@@ -33,7 +39,10 @@ class Books:
                 if entry.role is Role.DEBTOR:
                     self.ends[account, entry.reference].append(entry)
                 if entry.role is Role.RESERVER and entry.outcome.reason is None:
-                    self.holds[entry.transfer] = account, entry
+                    if has_message(entry):
+                        self.credit_transfers[account, entry.reference] = entry
+                    else:
+                        self.holds[entry.transfer] = account, entry
 
     def asked(self, *routes: str) -> Iterator[Exchange]:
         return (call for call in self._calls if call.route in routes)
@@ -57,6 +66,10 @@ def bank(call: Exchange) -> bytes:
 
 def name_of(call: Exchange, reference: str) -> Name:
     return bank(call), make_reference(reference)
+
+
+def has_message(entry: Entry) -> bool:
+    return isinstance(entry.annex, Committed)
 
 
 def words(entry: Entry) -> tuple[str, str | None]:

@@ -10,10 +10,12 @@ from keyturn.encoding import from_hex
 from keyturn.errors import Invalid, require
 from keyturn.transfers import Reason
 
-from ..record import Exchange
+from ..record import CLOCK_SKEW_S, Exchange
+from ..recorder.desk import ANSWER_WITHIN_S
 from ..recorder.iso20022 import CURRENCY
-from .books import Name, bank, details, name_of, words
+from .books import RETURNS, TELLINGS, Name, bank, details, has_message, name_of, words
 from .facts import Facts
+from .interbank import status_in, status_of
 from .tally import Tally
 
 Fields = dict[str, Any]
@@ -27,8 +29,9 @@ def pay_once(facts: Facts, tally: Tally) -> None:
     for name, entries in books.outcomes.items():
         with tally.case(f"reference {name[1].hex()} of {name[0].hex()}"):
             require(len(entries) == 1, f"it has {len(entries)} outcomes")
-            is_asked = any(_orders(call, fields, entries[0]) for call, fields in asked[name])
-            require(is_asked, "no caller asked for it")
+            is_asked = any(_orders(facts, call, it, entries[0]) for call, it in asked[name])
+            # Rules of their own say who may have asked for those.
+            require(is_asked or name[1].startswith((RETURNS, TELLINGS)), "no caller asked for it")
     for account, entries in books.entries.items():
         with tally.case(f"account {account.hex()}"):
             require(bool(entries), "no closing statement proves its entries")
@@ -45,10 +48,18 @@ def _requests(facts: Facts) -> dict[Name, list[tuple[Exchange, Fields]]]:
     return asked
 
 
-def _orders(call: Exchange, fields: Fields, entry: Entry) -> bool:
+def _orders(facts: Facts, call: Exchange, fields: Fields, entry: Entry) -> bool:
     if call.route == "pay":
         return _is_payment(fields, entry)
-    return entry.role is Role.CANCELLER if _faults(call, fields) else _is_transaction(fields, entry)
+    if entry.role is Role.CANCELLER:
+        return bool(_faults(call, fields)) or _was_late(facts, call, entry)
+    return not _faults(call, fields) and _is_transaction(fields, entry)
+
+
+def _was_late(facts: Facts, call: Exchange, entry: Entry) -> bool:
+    """Whether its time to accept may have passed before the chain had it."""
+    is_past = facts.known.reached(entry.height) + CLOCK_SKEW_S > call.sent + ANSWER_WITHIN_S
+    return is_past and facts.schedule.committee(entry.height).version >= 7
 
 
 def _is_payment(body: Fields, entry: Entry) -> bool:
@@ -59,7 +70,8 @@ def _is_payment(body: Fields, entry: Entry) -> bool:
 
 
 def _is_transaction(fields: Fields, entry: Entry) -> bool:
-    asked = Role.PAYER, fields["to"], fields["amount"], None
+    role = Role.RESERVER if has_message(entry) else Role.PAYER
+    asked = role, fields["to"], fields["amount"], None
     made = entry.role, entry.counterparty.hex(), entry.amount, entry.details.created_ms
     return asked == made and fields["currency"] == CURRENCY
 
@@ -136,22 +148,40 @@ def true_status_reports(facts: Facts, tally: Tally) -> None:
             reports = ElementTree.fromstring(call.answer).findall(".//{*}TxInfAndSts")
             for fields, report in zip(call.args["body"]["transactions"], reports, strict=True):
                 _check_report(facts, call, fields, report)
+    for call in facts.books.asked("pacs.008"):
+        if call.status in (404, 409, 410):
+            with tally.case(call):
+                sent = call.args["body"]["transactions"]
+                firsts = ((it, facts.books.outcome(name_of(call, it["reference"]))) for it in sent)
+                taken = {e.transfer.hex() for it, e in firsts if e and not _is_transaction(it, e)}
+                require(call.answer["first"]["id"] in taken, "no other order has a reference of it")
     tally.applies = bool(facts.books.entries) and facts.first_of_version(5) is not None
 
 
 def _check_report(facts: Facts, call: Exchange, fields: Fields, it: ElementTree.Element) -> None:
     require(it.findtext("{*}OrgnlUETR") == fields["reference"], "it is of another transaction")
-    if (entry := facts.books.outcome(name_of(call, fields["reference"]))) is None:
+    if (entry := facts.books.outcome(name := name_of(call, fields["reference"]))) is None:
         raise Invalid("the final chain has no outcome for it")
     is_own, status = _is_transaction(fields, entry), it.findtext("{*}TxSts")
+    if name in facts.books.credit_transfers:
+        right = status_of(facts.books.end(name))
+        if is_own:
+            require(status_in(it) == right, f"the chain has ended it with {right}")
+            return
+        # An agent that the register lacks has no message key, so the rules for direct payments hold.
+        is_unpaid = right[0] == "RJCT" or entry.amount != fields["amount"]
+        is_direct = fields["to"] is None and is_unpaid
+        require(is_direct, f"another transaction has its reference, and it got {status}")
     if is_own and entry.outcome.settled:
         require(status == "ACSC", f"it is paid, and got {status}")
         require(it.findtext("{*}AcctSvcrRef") == entry.transfer.hex()[32:], "its id is wrong")
         return
     require(status == "RJCT", f"it is not paid, and got {status}")
     is_unfunded = is_own and entry.outcome.reason is Reason.INSUFFICIENT_FUNDS
-    true = _faults(call, fields) or {"AM04" if is_unfunded else "AM05"}
-    true |= set() if _orders(call, fields, entry) else {"AM05"}
+    true = _faults(call, fields) | ({"AM04"} if is_unfunded else set()) or {"AM05"}
+    true |= set() if _orders(facts, call, fields, entry) else {"AM05"}
+    is_late = entry.role is Role.CANCELLER and _was_late(facts, call, entry)
+    true |= {"AB05"} if is_late or (is_own and entry.outcome.reason is Reason.LATE) else set()
     require(it.findtext(".//{*}Rsn/{*}Cd") in true, f"its reason is none of {true}")
 
 

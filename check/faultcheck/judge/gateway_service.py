@@ -8,9 +8,10 @@ from keyturn.accounts import Role
 from keyturn.errors import require
 
 from ..record import NOTICE_S, STORE_FAULTS, Exchange
-from ..recorder.callers import FINAL
 from ..recorder.desk import ROUTES
+from ..recorder.line import FINAL
 from ..recorder.tap import REQUEST_TIMEOUT_S
+from .books import name_of
 from .facts import Facts
 from .tally import Tally
 from .timeline import Span
@@ -46,8 +47,7 @@ def stays_up(facts: Facts, tally: Tally) -> None:
     for call in answered:
         if call.status not in FINAL:
             with tally.case(call):
-                is_allowed = call.status in TRY_AGAIN or _lacks_version_5(facts, call)
-                require(is_allowed, f"it got {call.status} {call.answer}")
+                require(call.status in TRY_AGAIN, f"it got {call.status} {call.answer}")
     for life in facts.books.asked("exit"):
         with tally.case(life):
             ending = life.answer
@@ -70,15 +70,19 @@ def answers_in_time(facts: Facts, tally: Tally) -> None:
     for life in books.asked("exit"):
         harms[life.node].append((life.sent, life.sent))
     for call in books.asked(*ROUTES):
-        due = min(call.done, call.sent + REQUEST_TIMEOUT_S)
-        if not any(start < due and call.sent < end + NOTICE_S for start, end in harms[call.node]):
-            longest = max(longest, took := call.done - call.sent)
+        start = max(call.sent, _holds_end(facts, call))
+        due = min(call.done, start + REQUEST_TIMEOUT_S)
+        if not any(begin < due and call.sent < end + NOTICE_S for begin, end in harms[call.node]):
+            longest = max(longest, took := call.done - start)
             with tally.case(call):
                 require(took < REQUEST_TIMEOUT_S, f"it had no answer for {took:.1f} s")
     tally.applies = bool(books.entries)
     tally.note = f"longest {longest:.1f} s"
 
 
-def _lacks_version_5(facts: Facts, call: Exchange) -> bool:
-    """A copy that was cut off may not know yet that the network has that version."""
-    return call.status == 501 and facts.genesis.version < 5
+def _holds_end(facts: Facts, call: Exchange) -> float:
+    """When the last credit transfer of a pacs.008 was seen to have ended. It waits for the other bank."""
+    sent = call.args["body"]["transactions"] if call.route == "pacs.008" else []
+    names = {name_of(call, it["reference"]) for it in sent} & facts.books.credit_transfers.keys()
+    ends = filter(None, map(facts.books.end, names))
+    return max((facts.known.reached(it.height) for it in ends), default=0)

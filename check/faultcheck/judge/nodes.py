@@ -119,6 +119,8 @@ def stays_up(facts: Facts, tally: Tally) -> None:
                 known = code in ERRORS.get(exchange.status, ()) or _cannot_read(
                     facts, exchange, code
                 )
+                if exchange.route in ("snoop", "token"):
+                    known |= code == "not_permitted" and exchange.status in (401, 403)
                 require(known, f"it answered {exchange.status} {exchange.answer['error']}")
     for send in facts.sends:
         if send.error and send.exchange.ok:

@@ -14,9 +14,11 @@ from . import (
     gateway_service,
     handovers,
     inclusion,
+    interbank,
     isolation,
     money,
     nodes,
+    privacy,
     progress,
     seats,
     version_3,
@@ -106,6 +108,15 @@ RULES: list[Rule] = [
     gateway_service.answers_in_time,
     nodes.answers_are_current,
     gateway_reads.answers_are_current,
+    interbank.end_as_answered,
+    interbank.answers_get_the_end,
+    interbank.inbox_is_whole,
+    interbank.returned_once,
+    interbank.told_once,
+    interbank.true_enquiries,
+    privacy.no_names,
+    privacy.shows_outsiders_nothing,
+    privacy.serves_insiders,
 ]
 # These numbers were those of rules about protocol version 4.
 UNUSED = (46, 48, 49)

@@ -11,6 +11,7 @@ from .tally import Tally
 
 REFUSALS = {
     "one holder's file": "too_few_signatures",
+    "voided draft": "voided",
     "replaced holder": "missing_key",
 }
 
@@ -45,7 +46,7 @@ def backup_pays_nothing_again(facts: Facts, tally: Tally) -> None:
 
 
 def treasury_pays_once(facts: Facts, tally: Tally) -> None:
-    """Holders' drafts pay once across crashes; too few and an old holder do not"""
+    """Holders' drafts pay once across crashes; too few, a void draft and an old holder do not"""
     for run in facts.asked("treasury"):
         for step, answer in run.answer.items():
             with tally.case(f"the {step}"):
@@ -62,4 +63,6 @@ def _ending(answer: dict[str, Any]) -> object:
     match answer:
         case {"unpaid": []}:
             return "settled"
+        case {"unpaid": [{"outcome": "refused", "reason": str(reason)}]} if "void" in reason:
+            return "voided"
     return answer.get("outcome")

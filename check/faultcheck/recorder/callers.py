@@ -2,24 +2,19 @@
 
 import asyncio
 from random import Random
-from typing import Any
 from uuid import UUID
 
-from ..record import Exchange, now
+from ..record import now
 from .accounts import FUNDS
+from .clerks import Clerks
 from .desk import Bank, Desk
 from .iso20022 import CURRENCY
-from .payments import MAX_BACKOFF_S
-from .tap import REQUEST_TIMEOUT_S, Tap
+from .line import READ_EVERY_S, Feed, Fields, Line
+from .tap import Tap
 
-Fields = dict[str, Any]
-
-FINAL = (200, 404, 409, 410)
 UNKNOWN_AGENT = "NOBODYXXXXX"
 BURST = 12
-# A gateway may take 50 s for a read. A caller that always hung up sooner might never get it.
-MOST_PATIENCE_S = 55.0
-READ_EVERY_S = 0.5
+RECENT = 20
 STATEMENT_BLOCKS = 50
 
 
@@ -32,7 +27,11 @@ class Callers:
         self._random = random
         self._payments: list[Fields] = []
         self._transactions: list[Fields] = []
-        self._cursor = ""
+        line = Line(desk, bank, random)
+        self._call, self._insist = line.call, line.insist
+        self._receiver = Line(desk, other, random)
+        self._incoming = Feed(line, "incoming", {"holds": "true"})
+        self._clerks = Clerks(tap, desk, bank, other, Random(random.random()))
         self._is_over = False
 
     async def work(self, rate: float) -> None:
@@ -40,7 +39,9 @@ class Callers:
         stories = [self._pay, self._race, self._contest, self._hang_up, self._burst, self._doomed]
         stories += [self._repeat, self._repeat, self._alter, self._look_up, self._backdate]
         stories += [self._hold, self._hold, self._transfer, self._correct, self._transfer_again]
+        stories += [self._transfer, self._recall, self._enquire]
         async with asyncio.TaskGroup() as group:
+            group.create_task(self._clerks.work())
             group.create_task(self._read())
             group.create_task(self._follow())
             while not self._is_over:
@@ -48,7 +49,7 @@ class Callers:
                 await asyncio.sleep(self._random.expovariate(rate))
 
     def stop(self) -> None:
-        self._is_over = True
+        self._is_over = self._clerks.is_over = True
 
     async def _pay(self) -> None:
         await self._insist("pay", {"body": self._payment()})
@@ -106,7 +107,7 @@ class Callers:
             hold, other = {"name": answer["id"]}, self._other
             ends = {it: self._random.choice(["accept", "decline", "hold"]) for it in other.gateways}
             await asyncio.gather(
-                *(self._insist(it, hold, copy, other) for copy, it in ends.items())
+                *(self._receiver.insist(it, hold, copy) for copy, it in ends.items())
             )
             await self._call("hold", hold)
             await self._insist("pay", {"body": payment})
@@ -130,6 +131,17 @@ class Callers:
         )
         await self._send([again, self._transaction()])
 
+    async def _recall(self) -> None:
+        await self._clerks.recall(self._recent_uetr(), self._uuid())
+
+    async def _enquire(self) -> None:
+        old = self._random.choice(self._transactions or [self._transaction()])
+        await self._clerks.enquire([*{old["reference"], self._recent_uetr(), self._uuid()}])
+
+    def _recent_uetr(self) -> str:
+        recent = self._transactions[-RECENT:] or [self._transaction()]
+        return str(self._random.choice(recent)["reference"])
+
     async def _send(
         self, transactions: list[Fields], copy: int | None = None, is_sum_wrong: bool = False
     ) -> None:
@@ -149,53 +161,20 @@ class Callers:
             await asyncio.sleep(READ_EVERY_S)
 
     async def _follow(self) -> None:
-        """Each request takes the cursor of the last answer to any copy."""
         while not self._is_over:
-            await self._next_payments(None, self._random.choice([0, 2]))
+            await self._incoming.page(self._random.choice([0, 2]))
             await asyncio.sleep(self._random.uniform(0, READ_EVERY_S))
 
     async def book_the_rest(self) -> None:
-        """Reads incoming payments up to a height that it reports."""
+        """Reads incoming payments and the inbox up to a height that it reports."""
         began, height, copy = now(), self._tap.height, min(self._bank.gateways)
         while (
             not (read := await self._call("account", {}, copy)).ok or read.answer["height"] < height
         ):
             await asyncio.sleep(READ_EVERY_S)
-        while await self._next_payments(copy, 0):
-            await asyncio.sleep(READ_EVERY_S)
+        for feed in (self._incoming, self._clerks.inbox):
+            await feed.read_to_the_end(copy)
         self._desk.report(self._bank, copy, "booked", began, {"through": height})
-
-    async def _next_payments(self, copy: int | None, wait_s: int) -> bool:
-        """Whether there may be more."""
-        query = {"cursor": self._cursor, "wait": wait_s, "holds": "true"}
-        patience_s = MOST_PATIENCE_S if self._is_over else REQUEST_TIMEOUT_S
-        if (page := await self._call("incoming", {"query": query}, copy, None, patience_s)).ok:
-            self._cursor = page.answer["cursor"]
-        return not page.ok or bool(page.answer["more"])
-
-    async def _insist(
-        self, route: str, args: Fields, copy: int | None = None, bank: Bank | None = None
-    ) -> Exchange:
-        """Sends the same request to one copy or the other, until an answer is final."""
-        backoff_s, patience_s, args = 0.1, REQUEST_TIMEOUT_S, args | {"insists": True}
-        while (call := await self._call(route, args, copy, bank, patience_s)).status not in FINAL:
-            await asyncio.sleep(backoff_s)
-            backoff_s, copy = min(2 * backoff_s, MAX_BACKOFF_S), None
-            if call.failure == "timeout":
-                patience_s = MOST_PATIENCE_S
-        return call
-
-    async def _call(
-        self,
-        route: str,
-        args: Fields,
-        copy: int | None = None,
-        bank: Bank | None = None,
-        patience_s: float = REQUEST_TIMEOUT_S,
-    ) -> Exchange:
-        bank = bank or self._bank
-        copy = self._random.choice([*bank.gateways]) if copy is None else copy
-        return await self._desk.call(bank, copy, route, args, patience_s)
 
     def _payment(self, **fields: object) -> Fields:
         name = self._random.choice([self._uuid(), f"INV/{self._random.randbytes(8).hex()}"])

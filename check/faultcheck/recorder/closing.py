@@ -64,7 +64,7 @@ async def audit(
     tap: Tap, node: int, genesis: Path, depth: str, name: str, prunes: bool = False
 ) -> None:
     sent, options = now(), ("--genesis", genesis, "--node", tap.urls[node], "--depth", depth)
-    report = await attempt("audit", *options)
+    report = await attempt("audit", *options, *tap.as_reader)
     tap.report(node, name, {"depth": depth, "prunes": prunes}, sent, report)
 
 

@@ -1,5 +1,6 @@
 """The only way to a gateway, so that no call goes unrecorded."""
 
+import math
 from dataclasses import dataclass
 from typing import Any, TextIO
 from urllib.parse import quote
@@ -12,9 +13,14 @@ from .tap import parse, within
 
 TOKEN = "the-fault-checks-own-token"
 XML = "application/xml"
+# A gateway's default for how long another bank has to accept a credit transfer.
+ANSWER_WITHIN_S = 7
+# A busy gateway may go by a register that is three seconds old.
+REGISTER_AGE_S = 4
 ROUTES = {
     "pay": "POST /v1/payments",
-    "pacs.008": "POST /v1/iso20022",
+    **dict.fromkeys(iso20022.WRITERS, "POST /v1/iso20022"),
+    "inbox": "GET /v1/iso20022/inbox",
     "lookup": "GET /v1/payments/{name}",
     "hold": "GET /v1/holds/{name}",
     "accept": "POST /v1/holds/{name}/accept",
@@ -26,13 +32,18 @@ ROUTES = {
 }
 
 
-@dataclass(frozen=True)
+@dataclass
 class Bank:
     account: str
     agent: str
     is_dated: bool
     gateways: dict[int, str]
     """The address of each copy, by its number."""
+    published: float = math.inf
+    """When its first message key was on the chain."""
+
+    def takes_messages(self) -> bool:
+        return self.published + REGISTER_AGE_S < now()
 
 
 class Desk:
@@ -74,8 +85,8 @@ class Desk:
         headers |= {"Accept": XML} if route == "camt.053" else {}
         body = args.get("body")
         payload: Any = (
-            {"data": iso20022.message(bank.agent, **args["body"])}
-            if route == "pacs.008"
+            {"data": iso20022.WRITERS[route](bank.agent, **args["body"])}
+            if route in iso20022.WRITERS
             else {"json": body}
         )
         async with self._session.request(

@@ -53,7 +53,7 @@ async def audit_forgeries(tap: Tap, genesis: Path) -> None:
             tap.report(0, "forgery", args, began, report)
             return report
 
-        only_seals = ("--no-bodies", "--no-certificates")
+        only_seals = ("--no-bodies", "--no-certificates", *tap.as_reader)
         await keyturn("export", "--node", tap.urls[0], "--archive", archive, *only_seals)
         true = await audit({"forgery": "none"})
         if not true.get("ok"):

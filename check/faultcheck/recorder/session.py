@@ -23,6 +23,7 @@ from .long_orders import LongOrders
 from .payments import Payments
 from .reads import keep_reading
 from .repeats import Repeats
+from .snoops import keep_snooping
 from .tap import Tap
 
 SUITES = ["classical"] * 8 + ["hybrid", "hybrid", "lattice"]
@@ -119,6 +120,10 @@ async def _record(
             group.create_task(keep_reading(tap, node, payments, Random(random.random())))
             for node in tap.nodes
         ]
+        readers += (
+            group.create_task(keep_snooping(tap, node, payments, Random(node)))
+            for node in tap.nodes
+        )
         payments.begin(_repeat_late(tap, payments, opener, Random(random.random())))
         say("recording")
         await step(meanwhile(tap))

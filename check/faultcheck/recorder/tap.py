@@ -4,6 +4,7 @@ import asyncio
 import json
 import re
 from collections.abc import Awaitable
+from dataclasses import dataclass
 from itertools import count
 from typing import Any, TextIO
 
@@ -46,7 +47,18 @@ PATHS = {
     "commits": "/v1/commits",
     "schedule": "/v1/schedule",
     "equivocations": "/v1/equivocations",
+    "token": "/v1/tokens",
 }
+# A closed network gives these to anyone, so they are never asked with a token.
+PUBLIC = {"status", "ready", "block", "evidence", "handovers", "commits", "schedule"}
+PUBLIC |= {"equivocations"}
+READER = "reader"
+
+
+@dataclass(frozen=True)
+class Pass:
+    signed: str
+    account: str | None
 
 
 class Tap:
@@ -55,6 +67,11 @@ class Tap:
     ) -> None:
         self.genesis = genesis
         self.urls = urls
+        """For the command line. Those of a closed network are on loopback."""
+        self.passes: dict[str, Pass] = {}
+        """By caller, from just before the network closes. The recorder itself is the `READER`."""
+        self.as_reader: tuple[object, ...] = ()
+        """The same for the command line."""
         self.nodes = range(len(urls))
         self.height = 0
         """The highest that any node has reported."""
@@ -71,6 +88,11 @@ class Tap:
         self.has_joint_accounts = False
         self.late_stories = 0
         """How many have begun with a reference that the chain no longer holds."""
+        self.has_banks = False
+        self.credit_transfers = 0
+        """How many the paid banks have dealt with."""
+        self._addresses = urls
+        self._tokens: dict[tuple[int, str], Exchange] = {}
         self._session = session
         self._file = file
 
@@ -78,8 +100,13 @@ class Tap:
         self, node: int, route: str, args: dict[str, Any] | None = None, closing: bool = False
     ) -> Exchange:
         args = args or {}
+        token = None if route in PUBLIC else await self._token(node, READER)
         sent, limit_s = now(), CLOSING_TIMEOUT_S if closing else REQUEST_TIMEOUT_S
-        status, answer, failure = await within(limit_s, self._request(node, route, args))
+        status, answer, failure = await within(limit_s, self._request(node, route, args, token))
+        if self.passes and route not in PUBLIC and _is_refusal(answer):
+            # Whether the token had cause to end is one rule's question, for which its age will do.
+            self._tokens.pop((node, READER), None)
+            status, answer, failure = 0, token and token.sent, "not permitted"
         exchange = Exchange(node, route, args, sent, now(), status, answer, failure, closing)
         self.write(exchange)
         if route == "status":
@@ -94,6 +121,29 @@ class Tap:
             self.acknowledged = max([self.acknowledged, *(r["height"] for r in receipts)])
             self.first_receipts += receipts[: FIRST_RECEIPTS - len(self.first_receipts)]
         return exchange
+
+    async def snoop(
+        self, node: int, who: str, is_own: bool, route: str, args: dict[str, Any]
+    ) -> None:
+        """Of what `who` is shown, it records only the height."""
+        token, sent = await self._token(node, who), now()
+        request = self._request(node, route, args, token)
+        status, answer, failure = await within(REQUEST_TIMEOUT_S, request)
+        if status == 401:
+            self._tokens.pop((node, who), None)
+        if status == 200:
+            answer = {"height": _height_shown(route, args, answer)}
+        asked = {"who": who, "is_own": is_own, "route": route, "token_from": token and token.sent}
+        self.write(Exchange(node, "snoop", asked | args, sent, now(), status, answer, failure))
+
+    async def _token(self, node: int, who: str) -> Exchange | None:
+        if who in self.passes and (node, who) not in self._tokens:
+            sent, request = now(), self._request(node, "token", {"pass": self.passes[who].signed})
+            ending = await within(REQUEST_TIMEOUT_S, request)
+            self.write(exchange := Exchange(node, "token", {"who": who}, sent, now(), *ending))
+            if exchange.ok:
+                self._tokens[node, who] = exchange
+        return self._tokens.get((node, who))
 
     def write(self, exchange: Exchange) -> None:
         write_line(self._file, exchange)
@@ -119,13 +169,16 @@ class Tap:
     def all_records_are_whole(self) -> bool:
         return all(status and not status.get("record_lost") for status in self.statuses)
 
-    async def _request(self, node: int, route: str, args: dict[str, Any]) -> tuple[int, Any]:
-        url = self.urls[node] + PATHS[route].format(**args)
-        if route == "submit":
-            request = self._session.post(url, json=args)
+    async def _request(
+        self, node: int, route: str, args: dict[str, Any], token: Exchange | None = None
+    ) -> tuple[int, Any]:
+        url = self._addresses[node] + PATHS[route].format(**args)
+        headers = {"Keyturn-Token": token.answer["token"]} if token else {}
+        if route in ("submit", "token"):
+            request = self._session.post(url, json=args, headers=headers)
         else:
             query = {key: value for key, value in args.items() if f"{{{key}}}" not in PATHS[route]}
-            request = self._session.get(url, params=query)
+            request = self._session.get(url, params=query, headers=headers)
         async with request as response:
             if route == "commits" and response.ok:
                 return response.status, await _first_lines(response)
@@ -135,6 +188,20 @@ class Tap:
                 gauges = GAUGES.findall(await response.text())
                 return response.status, {name: int(value) for name, value in gauges}
             return response.status, parse(await response.read())
+
+
+def _is_refusal(answer: Any) -> bool:
+    results = answer.get("results", [answer]) if isinstance(answer, dict) else []
+    return any(it.get("error", {}).get("code") == "not_permitted" for it in results)
+
+
+def _height_shown(route: str, args: dict[str, Any], answer: Any) -> int:
+    match route:
+        case "bodies":
+            return int(args["from"])
+        case "commits":
+            return int(answer[-1]["height"])
+    return int(answer["through" if route == "statement" else "height"])
 
 
 async def within(
