@@ -9,8 +9,8 @@ use std::{iter, thread};
 
 use keyturn::failure::Result;
 use keyturn::output::{Report, progress};
-use keyturn_chain::control::Request;
-use keyturn_chain::{Action, Height};
+use keyturn_chain::control::{Request, Word};
+use keyturn_chain::{Action, Body, Height};
 use keyturn_crypto::ProtocolVersion;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -53,6 +53,9 @@ impl From<Trace> for Manner {
     }
 }
 
+/// Claims that are not lost reach a block well before this many.
+const LONG_VACANT_BLOCKS: u64 = 20;
+
 /// What one seed came to. The same seed always comes to the same.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Run {
@@ -64,6 +67,8 @@ pub struct Run {
     pub has_real_schemes: bool,
     /// Whether a forger got to work.
     pub has_forger: bool,
+    /// The blocks before the first that has a claim to a seat.
+    pub blocks_with_vacant_seats: u64,
     pub ends_in_newest_version: bool,
     pub ends_hash_based: bool,
     /// How often a validator, and an account, took up keys that a proposal had granted.
@@ -126,6 +131,8 @@ pub struct Summary {
     pub without_honest_quorum: u64,
     pub with_real_schemes: u64,
     pub with_forger: u64,
+    /// Runs in which every seat stayed vacant for `LONG_VACANT_BLOCKS`.
+    pub with_vacant_seats: u64,
     pub through_five_eras: u64,
     pub in_newest_version: u64,
     pub claimed_seats: u64,
@@ -182,8 +189,13 @@ impl Run {
         let bodies = || blocks.clone().map(|(_, body)| body);
         let requests = bodies().flat_map(|body| &body.controls).map(|(it, _)| &it.request);
         let actions = bodies().flat_map(|body| &body.transfers).map(|(it, _)| &it.order.action);
+        let claims_a_seat = |body: &Body| {
+            let mut notices = body.controls.iter().filter_map(|(it, _)| it.notice());
+            notices.any(|it| matches!(it.word, Word::Seat { .. }))
+        };
         Self {
             finding: verdict.err(),
+            blocks_with_vacant_seats: bodies().take_while(|it| !claims_a_seat(it)).count() as u64,
             trial: Trial::of(&world.judge.tried),
             aftershock: world.aftershock,
             claimed_seats: requests.filter(|it| matches!(it, Request::Claim(..))).count() as u64,
@@ -255,6 +267,7 @@ impl Summary {
         self.through_five_eras += u64::from(run.ends_hash_based);
         self.with_forger += u64::from(run.has_forger);
         self.in_newest_version += u64::from(run.ends_in_newest_version);
+        self.with_vacant_seats += u64::from(run.blocks_with_vacant_seats >= LONG_VACANT_BLOCKS);
         self.claimed_seats += run.claimed_seats;
         self.claimed_accounts += run.claimed_accounts;
         self.version_4.add(run.version_4);
@@ -299,7 +312,8 @@ impl std::fmt::Display for Summary {
             "{with_forger} had a forger at work, and {in_newest_version} ended in the newest protocol version."
         )?;
         writeln!(f, "{} went through all five eras.", self.through_five_eras)?;
-        let Self { claimed_seats, claimed_accounts, .. } = self;
+        let Self { claimed_seats, claimed_accounts, with_vacant_seats, .. } = self;
+        writeln!(f, "In {with_vacant_seats} runs all seats stayed vacant for long.")?;
         writeln!(f, "{claimed_seats} seats and {claimed_accounts} accounts came back by a grant.")?;
         writeln!(f, "{}", self.version_4)?;
         writeln!(f, "{}", self.orders_5)?;

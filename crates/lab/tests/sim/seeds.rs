@@ -15,7 +15,7 @@ fn a_thousand_seeds_keep_every_promise() {
         summary.with_forger > 400 && (850..900).contains(&summary.in_newest_version),
         "{summary}"
     );
-    assert!(summary.through_five_eras > 50, "{summary}");
+    assert!(summary.through_five_eras > 50 && summary.with_vacant_seats > 50, "{summary}");
     let met = summary.version_4;
     assert!(met.policies > 1000, "{summary}");
     assert!(met.thefts_in_freeze > 50 && met.vetoes > 5, "{summary}");
