@@ -73,7 +73,7 @@ def end_as_answered(facts: Facts, tally: Tally) -> None:
             paid = [(it.height, it.outcome, it.annex) for it in ends if it.height <= booked]
             require(paid == [it for it in seen[name] if it[0] <= booked], "the banks' books differ")
             waits = first_sent[name], facts.known.reached(hold.height)
-            _check_end(facts, books.end(name), verdicts[name], waits, booked)
+            _check_end(facts, books.end(name), verdicts[name], waits, max(booked, hold.height))
     tally.applies = _applies(facts)
     endings = [words(it)[0] for name in books.credit_transfers for it in books.ends.get(name, [])]
     tally.note = ", ".join(f"{endings.count(it)} {it}" for it in sorted(set(endings)))
@@ -266,7 +266,7 @@ def told_once(facts: Facts, tally: Tally) -> None:
                     raise Invalid("the chain has not delivered it")
                 status = status_in(ElementTree.fromstring(call.answer))[0] if call.ok else None
                 require(status == "ACTC" or call.status == 409, f"it got {status or call.status}")
-                if entry.height <= booked[from_hex(body["to"])]:
+                if entry.height <= booked.get(from_hex(body["to"]), 0):
                     [item] = listed[from_hex(body["to"]), reference]
                     uetr = ElementTree.fromstring(item["xml"]).findtext(".//{*}OrgnlUETR")
                     is_own = (item["kind"], uetr) == (call.route, body["reference"])
