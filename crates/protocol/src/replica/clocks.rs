@@ -180,6 +180,11 @@ impl Clocks {
         self.peers.iter().filter(|(_, clock)| !self.agrees_with(**clock)).map(|(id, _)| *id)
     }
 
+    /// Whether `peer` has told a clock that agrees with this node's corrected one.
+    pub fn agrees(&self, peer: ValidatorId) -> bool {
+        self.peers.get(&peer).is_some_and(|clock| self.agrees_with(*clock))
+    }
+
     fn agrees_with(&self, clock: Reading) -> bool {
         clock.is_within(CLOCK_SPREAD, Reading(self.own.0 + i128::from(self.correction_ms())))
     }

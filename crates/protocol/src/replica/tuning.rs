@@ -187,9 +187,6 @@ pub const RETELL_CLOCK_EVERY: Duration = ms(1000);
 pub const CLOCK_SPREAD: Duration = ms(10_000);
 /// How far off a voter lets a leader's clock be: twice what an honest leader allows itself.
 pub const CLOCK_SLACK: Duration = CLOCK_SPREAD.saturating_mul(2);
-/// How often a leader shows a round's prepares to voters in doubt. The waits double, and last about as
-/// long as those voters' patience.
-pub const REASSURANCES: u32 = 5;
 
 // Leading
 

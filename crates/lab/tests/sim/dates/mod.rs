@@ -71,15 +71,7 @@ fn skip_wrong_leaders(offset_ms: i64) -> Duration {
 }
 
 #[test]
-fn leaders_that_put_their_wrong_clocks_forward_are_skipped() {
-    let times = [DAY_MS, -DAY_MS].map(skip_wrong_leaders);
-    // This keeps the known limit below from getting worse.
-    assert!(times.iter().all(|it| *it < seconds(210)), "they took {times:?}");
-}
-
-#[test]
-#[should_panic(expected = "they took")]
-fn known_limit_blocks_keep_their_pace_in_a_bare_quorum_with_two_wrong_clocks() {
+fn blocks_keep_their_pace_in_a_bare_quorum_with_two_wrong_clocks() {
     let times = [DAY_MS, -DAY_MS].map(skip_wrong_leaders);
     assert!(times.iter().all(|it| *it < seconds(165)), "they took {times:?}");
 }

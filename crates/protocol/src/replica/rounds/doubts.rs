@@ -1,6 +1,8 @@
 //! How a voter that cannot trust its own clock comes to take a block's date
 //! (journal/bugs/slow-clock-beside-a-lost-link.md).
 
+use std::time::Duration;
+
 use keyturn_chain::{Ballot, Statement, ValidatorId};
 use keyturn_consensus::Proposal;
 
@@ -8,7 +10,7 @@ use super::{Offered, Rounds};
 use crate::broadcast::{Item, Phase, Step, send_bundled};
 use crate::replica::Context;
 use crate::replica::dating::Date;
-use crate::replica::tuning::{REASSURANCES, silence};
+use crate::replica::tuning::silence;
 
 impl Rounds {
     /// Takes a date that is in doubt once a third of the weight has prepared its block, since one of
@@ -22,12 +24,26 @@ impl Rounds {
         self.proposals.insert(self.round, Offered { date, ..offered });
     }
 
+    /// How long after a round's start a voter waits for that third. If it is linked to a quorum whose other
+    /// clocks are too few, only the leader can show it one, a hop after they have voted. The wait does not
+    /// grow with timeouts, or clocks that all differ would make each height slower than the last.
+    pub(super) fn doubt_patience(&self, cx: &Context) -> Duration {
+        let (committee, to_prepared) =
+            (&self.vote_set.committee, cx.pacemaker.to_prepared.typical());
+        let others = cx.peers.validators().map(|(id, _)| id).filter(|id| !cx.clocks.agrees(*id));
+        let are_few = committee.weight_of(others).is_under_a_third_of(committee.total_weight());
+        match are_few && self.is_linked_to_a_quorum(cx) {
+            true => to_prepared * 3 / 2 + 2 * silence(to_prepared),
+            false => cx.pacemaker.loss_timeout(),
+        }
+    }
+
     /// Such a voter may have no link to that third. So a leader whose round stands still passes their
     /// prepares to the peers that have not prepared, and whose clocks differ from its own. It does so again
     /// after ever longer waits, since such a peer may have yet to enter the round.
     pub(super) fn reassure(&mut self, cx: &mut Context) {
-        let is_due = Some(self.leader(self.round)) == cx.me && self.reassurances < REASSURANCES;
-        let Some(Offered { proposal, .. }) = self.justified().filter(|_| is_due) else { return };
+        let leads = Some(self.leader(self.round)) == cx.me;
+        let Some(Offered { proposal, .. }) = self.justified().filter(|_| leads) else { return };
         if cx.clocks.dissenters().next().is_none()
             || !self.is_vouched_for(proposal)
             || !cx.fx.reached(

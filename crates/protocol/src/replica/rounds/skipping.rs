@@ -61,8 +61,7 @@ impl Rounds {
         let leader = self.leader(self.round);
         match outlook {
             Outlook::MayCommit => return false,
-            // Timeouts grow, so clocks that all differ would make each height slower than the last.
-            Outlook::InDoubt => return cx.fx.reached(self.starts + cx.pacemaker.loss_timeout()),
+            Outlook::InDoubt => return cx.fx.reached(self.starts + self.doubt_patience(cx)),
             Outlook::Refused => return true,
             Outlook::NoProposal => {}
         }
