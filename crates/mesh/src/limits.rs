@@ -34,11 +34,9 @@ pub const MAX_PING_GAP_TICKS: u32 = 320;
 /// the time for which long messages were moving ahead of the ping or its pong.
 pub const PONG_PATIENCE: Duration = Duration::from_secs(20);
 pub const MAX_REDIAL_TICKS: u32 = 20;
-/// A node that starts spreads its first dials over a tick for each this many peers, and at most
-/// [`FIRST_DIAL_TICKS`]. When many return together, their handshakes would otherwise all fall on one
-/// moment of the nodes that stayed up.
+/// A node that starts calls about this many peers in a tick. When many return together, their handshakes
+/// would otherwise all fall on one moment of the nodes that stayed up.
 pub const PEERS_A_FIRST_TICK: u32 = 16;
-pub const FIRST_DIAL_TICKS: u32 = 9;
 /// Once the network has healed, the peers that were out of reach are dialled within this many.
 pub const HEALED_DIAL_TICKS: u32 = 2;
 /// An announced address waits this long, since a configured one may lead to the same validator.

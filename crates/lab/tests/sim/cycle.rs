@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use keyturn_chain::{Ballot, Round};
+use keyturn_chain::Round;
 use keyturn_lab::sim::timed::{Name, Scenario};
 use keyturn_lab::sim::{Effect, Group, Kind, Rule, Setup, Simulation, Thread};
 use keyturn_protocol::{Consensus, Feed, Item, Message, Tuning, Want};
@@ -91,30 +91,6 @@ fn a_block_that_is_a_little_late_delays_no_later_one() {
         network.now() - start
     });
     assert!(owing < ms(3020) && waiting > ms(3080), "{owing:?}, {waiting:?}");
-}
-
-#[test]
-fn the_last_vote_of_a_quorum_waits_for_no_relay() {
-    let [direct, relayed] = [true, false].map(|is_direct| {
-        let tuning = Tuning { stragglers_direct: Some(is_direct), ..Tuning::default() };
-        let mut network = with_no_spare_vote(tuning);
-        let (open, leader) = (network.height().next(), network.leader(Round(0)));
-        let slow = (FAULTY.end..).find(|id| *id != leader).unwrap();
-        network.run_for(ms(200));
-        network.hold(slow, Thread::Executor);
-        network.wait_for(|it| it.signed_by(leader, open).len() > 1);
-        network.run_for(ms(30));
-        let is_its_prepare = move |message: &Message| {
-            relayed_votes(message).iter().any(|vote| {
-                vote.signer.0 as usize == slow
-                    && matches!(vote.statement.ballot, Ballot::Prepare(_))
-            })
-        };
-        network.impose(Rule::new(ALL, ALL, Effect::Lag(ms(300))).only(is_its_prepare));
-        network.let_threads_go();
-        next_block(&mut network)
-    });
-    assert!(direct < ms(40) && relayed > ms(100), "{direct:?}, {relayed:?}");
 }
 
 #[test]

@@ -14,8 +14,8 @@ use mio::{Registry, Token};
 
 use self::call::Call;
 use super::limits::{
-    CHECK_TICKS, DEAD_TICKS, FIRST_DIAL_TICKS, HEALED_DIAL_TICKS, LEARNED_DIAL_TICKS,
-    MAX_REDIAL_TICKS, PEERS_A_FIRST_TICK,
+    CHECK_TICKS, DEAD_TICKS, HEALED_DIAL_TICKS, LEARNED_DIAL_TICKS, MAX_REDIAL_TICKS,
+    PEERS_A_FIRST_TICK,
 };
 use super::process::Instance;
 use super::resolver::Resolver;
@@ -107,7 +107,7 @@ impl Dialer {
         self.targets.retain(|_, target| {
             wanted.remove(&target.address).map(|origin| target.origin = origin).is_some()
         });
-        let spread = (wanted.len() as u32 / PEERS_A_FIRST_TICK).min(FIRST_DIAL_TICKS);
+        let spread = wanted.len() as u32 / PEERS_A_FIRST_TICK;
         for (address, origin) in wanted {
             let delay = if origin == Origin::Configured { 0 } else { LEARNED_DIAL_TICKS };
             let numeric = address.as_str().parse().ok();

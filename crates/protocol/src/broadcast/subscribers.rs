@@ -17,8 +17,6 @@ use crate::{Consensus, Feed};
 const FULL_BUNDLE_BYTES: usize = 1 << 20;
 /// A relay sends once it has gathered this part of its column's items, or the last of them.
 const BUNDLES_A_PHASE: usize = 3;
-/// Or once it has so many bytes of batches. A longer message saves nothing, and leaves links idle meanwhile.
-const ENOUGH_BATCH_BYTES: usize = 256 << 10;
 
 /// What is passed on of one origin's drafts, proposals and votes for one height. That is a vote in the
 /// largest suite of its kind for each phase of the relayed rounds, and the lead of one of them.
@@ -68,7 +66,6 @@ pub struct Subscribers {
     /// The items for the next message, and how many of them are not spare.
     waiting: Vec<Item>,
     needed: usize,
-    batch_bytes: usize,
     due: Option<Duration>,
 }
 
@@ -182,11 +179,9 @@ impl Subscribers {
         }
         let is_first = held.items.iter().all(|it| it.phase() != phase);
         held.items.push(item.clone());
-        self.batch_bytes += if phase.step == Step::Batch { item.bytes() } else { 0 };
         self.waiting.push(item);
         self.needed += usize::from(haste != Haste::Spare);
         let wait = match haste {
-            _ if self.batch_bytes >= ENOUGH_BATCH_BYTES => Duration::ZERO,
             Haste::Spare => self.wait * BUNDLES_A_PHASE as u32,
             Haste::Soon if is_first && self.origins_of(phase) == self.live => Duration::ZERO,
             Haste::Soon if self.needed * BUNDLES_A_PHASE < self.columns.length() => self.wait,
@@ -220,7 +215,7 @@ impl Subscribers {
 
     pub fn act(&mut self, fx: &mut Effects) {
         if self.due.take_if(|due| fx.reached(*due)).is_some() {
-            (self.needed, self.batch_bytes) = (0, 0);
+            self.needed = 0;
             send_bundled(std::mem::take(&mut self.waiting), &self.of_column, fx);
         }
     }

@@ -10,7 +10,7 @@ use keyturn_consensus::VoteSet;
 
 use super::Context;
 use super::lateness::Stopwatch;
-use super::tuning::{PING_AFTER, ROLL_CALL_EVERY, VOTED_LATELY_BLOCKS, stall_after};
+use super::tuning::{ROLL_CALL_EVERY, VOTED_LATELY_BLOCKS, stall_after};
 use crate::Consensus;
 use crate::effects::to;
 
@@ -35,6 +35,7 @@ struct LastSeen {
     message: Duration,
     voted_at: Duration,
     vote: Height,
+    pinged_at: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -131,17 +132,20 @@ impl RollCall {
     }
 
     /// In a stall, live peers may have nothing to say for seconds. Nor do batches say how far their lane is.
-    fn ping_the_quiet(&self, cx: &mut Context) {
-        let quiet_for = cx.pacemaker.block + PING_AFTER;
-        if cx.fx.now < cx.peers.opened + quiet_for {
+    /// Each is asked in time for its answer and no more often, since a slow one gets everybody's questions.
+    fn ping_the_quiet(&mut self, cx: &mut Context) {
+        let Some(long_ago) = cx.fx.now.checked_sub(stall_after(cx.pacemaker.block) / 2) else {
+            return;
+        };
+        if cx.peers.opened > long_ago {
             return;
         }
         for (id, _) in cx.peers.validators() {
-            let last = self.seen.get(&id).map(|seen| seen.message.max(seen.voted_at));
+            let seen = self.seen.entry(id).or_default();
+            let is_quiet = seen.message.max(seen.voted_at) <= long_ago;
             let seems_behind = matches!(self.members.get(&id), Some(Attendance::Behind(_)));
-            if last.is_none_or(|last| cx.fx.now >= last + quiet_for)
-                || (self.stalled && seems_behind)
-            {
+            if seen.pinged_at <= long_ago && (is_quiet || (self.stalled && seems_behind)) {
+                seen.pinged_at = cx.fx.now;
                 cx.fx.send(to(id), Consensus::ping());
             }
         }

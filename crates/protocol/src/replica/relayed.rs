@@ -93,7 +93,8 @@ impl Replica {
             && cx.subscribers.may_repeat(peer, cx.core.signed().count())
         {
             // The peer may have asked because it is stuck at the height that this node has just left.
-            for vote in cx.core.last_commits().filter(|_| self.was_voting) {
+            let is_behind = cx.peers.validator(peer).is_some_and(|it| it.voted < cx.core.height());
+            for vote in cx.core.last_commits().filter(|_| self.was_voting && is_behind) {
                 cx.fx.send_after_sync(to(peer), Consensus::Vote(vote.clone()));
             }
             self.repeat_votes_to(peer);

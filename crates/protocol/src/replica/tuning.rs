@@ -33,8 +33,6 @@ pub struct Tuning {
     pub cores: Option<NonZeroU32>,
     /// With `false`, each late block delays the later ones, as in release 0.4 (journal/cycle.md).
     pub arrears: Option<bool>,
-    /// With `false`, the last votes of a quorum take relays like the others (the same entry).
-    pub stragglers_direct: Option<bool>,
     /// With `false`, a node waits for a slow relay though its neighbours have prepared (the same entry).
     pub early_pulls: Option<bool>,
 }
@@ -92,9 +90,6 @@ pub fn stall_after(block: Duration) -> Duration {
 }
 /// Attendance takes a pass over the committee, so it is not worked out on each wake-up.
 pub const ROLL_CALL_EVERY: Duration = ms(500);
-/// A peer that has been quiet for a block and this long is asked for a sign of life. That leaves a
-/// second for its answer before it counts as silent.
-pub const PING_AFTER: Duration = ms(500);
 /// A validator that voted this many heights ago still counts as voting, since one that is a little
 /// slow sees some blocks commit before it has voted.
 pub const VOTED_LATELY_BLOCKS: u64 = 2;
@@ -260,9 +255,14 @@ pub fn relay_silence(to_prepared: Duration, cost: Duration) -> Duration {
     (to_prepared / 5 + cost / 2).max(ms(10))
 }
 /// How long after its own vote a node waits for relays. Preparing takes two hops and this only one,
-/// so it is ample, and it grows with the load: asking for all votes directly would only add to that.
+/// so it is ample, and it grows with the load.
 pub fn relay_patience(to_prepared: Duration) -> Duration {
     to_prepared * 3 / 2 + ms(20)
+}
+/// How much longer it waits before it asks signers for their votes. Most often the missing vote is only
+/// late, and then all `members` ask the slowest of them at once. It may need this long to answer.
+pub fn asking_time(members: usize) -> Duration {
+    Duration::from_micros(1500) * members as u32
 }
 
 // Making up for lost messages

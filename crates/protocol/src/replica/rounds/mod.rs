@@ -22,7 +22,7 @@ use super::vote_batcher::VoteBatcher;
 use crate::broadcast::{Phase, Step};
 use crate::effects::to;
 use crate::gated::{Casting, Waiting};
-use crate::replica::tuning::{ROUNDS_AHEAD, lateness, relay_patience, stall_after};
+use crate::replica::tuning::{ROUNDS_AHEAD, asking_time, lateness, relay_patience, stall_after};
 use crate::{Block, Consensus, Draft, Event, Lack, Record, Tip};
 
 #[derive(Debug, Clone, Copy)]
@@ -432,7 +432,8 @@ impl Rounds {
             let (from, silence) = (cx.fx.now.max(from), cx.relay_silence());
             // If most relays have died, a third of the votes never comes to show it.
             cx.sources.expect(phase, Lack { since: from, by: from + patience * 2 / 3 }, silence);
-            cx.sources.await_certificate(phase, from + patience);
+            cx.sources
+                .await_certificate(phase, from + patience + asking_time(cx.columns.members()));
         }
         let mut block = self.proposed_block(ballot);
         // The draft has named a new block's batches.
@@ -443,23 +444,10 @@ impl Rounds {
         let is_proposal = phase.step == Step::Propose;
         let draft = self.draft.take_if(|draft| is_proposal && draft.round == phase.round);
         // A missing vote shows among the others, but nothing would show that a relay has lost a proposal.
-        let is_urgent = is_proposal || self.is_straggling(&statement, cx);
-        let is_wanted = |id: &_| is_proposal || !cx.subscribers.followers().contains(id);
-        let is_backed =
-            |id: &_| is_urgent && is_wanted(id) && !cx.subscribers.is_direct(*id, phase);
+        let is_backed = |id: &_| is_proposal && !cx.subscribers.is_direct(*id, phase);
         let backups = cx.peers.validators().map(|(id, _)| id).filter(is_backed).map(to).collect();
         let hearers = cx.hearers(phase);
         cx.fx.after_sync(Waiting::Vote(Casting { request, block, hearers, backups, draft }));
-    }
-
-    /// Whether half of the weight's votes on `statement` have come before this node's own, and are no quorum.
-    /// With a wave down the quorum waits for just such votes, and for the slowest of their relays.
-    fn is_straggling(&self, statement: &Statement, cx: &Context) -> bool {
-        2 * self.vote_batcher.weight_on(statement).0 > self.vote_set.committee.total_weight().0
-            && self.is_tight
-            && self.lacks_votes(statement)
-            && !cx.subscribers.has_long_votes
-            && cx.tuning.stragglers_direct.unwrap_or(true)
     }
 
     fn proposed_block(&self, ballot: Ballot) -> Option<Arc<Block>> {
