@@ -149,10 +149,12 @@ impl Ticks {
                     (cut.saturating_sub(block.mul_f64(before)), earlier - before);
                 self.is_ahead = cycle > 0;
                 self.cuts = (before == 0.0).then_some(open + u64::from(self.is_ahead));
-                // When the pace shifts a little, a tick that has gone is not sent again. But a cut
-                // is, if a late block has put it off, or what has come since would lose a block.
-                let margin = if self.cuts == Some(open) { 0.0 } else { self.part / 2.0 };
-                let is_new = self.next > self.last + block.mul_f64(margin);
+                // When the pace shifts a little, a tick that has gone is not sent again. But a cut is, if a
+                // late block has put it off and the leader still waits, or what has come since would lose a block.
+                let is_awaited = self.cuts == Some(open) && cx.fx.now < cx.pacemaker.due;
+                let margin = if is_awaited { 0.0 } else { self.part / 2.0 };
+                let is_new =
+                    self.cuts > Some(self.cut) || self.next > self.last + block.mul_f64(margin);
                 if if is_owed { self.cuts.is_some() || (is_new && cx.fx.now < cut) } else { is_new }
                 {
                     return;
