@@ -20,7 +20,8 @@ use crate::{BatchRef, Block, Done, Verdict};
 const MAX_EXECUTIONS: usize = 3;
 /// A leader goes on verifying for this long, and for as long as the last block took to verify, up to
 /// the limit. It leaves the rest for the next block, so a backlog drains in blocks of the usual work.
-const BUILD_PATIENCE: Duration = Duration::from_millis(25);
+/// With less, a leader whose core is briefly taken leaves out a whole block. With more, forgeries outlast its timeout.
+const BUILD_PATIENCE: Duration = Duration::from_millis(100);
 const MAX_BUILD_PATIENCE: Duration = Duration::from_millis(200);
 /// It goes on for this much longer for a batch on its last try. Those transfers would otherwise be sent
 /// and verified again, and wait twice as long.
