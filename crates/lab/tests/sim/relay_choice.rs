@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keyturn_chain::{Ballot, Round};
-use keyturn_lab::sim::{Effect, Group, Kind, Rule, Simulation};
+use keyturn_lab::sim::{Effect, Group, Kind, Rule, Simulation, Thread};
 use keyturn_protocol::{Consensus, Feed, Message};
 
 use crate::relays::{COLUMNS, VALIDATORS, column, is_bundle, relaying};
@@ -216,4 +216,32 @@ fn a_relay_that_keeps_leaving_one_vote_out_is_given_up() {
         signers.take().len()
     });
     assert!(asked[0] > 0 && asked[4..] == [0, 0], "signers asked a height: {asked:?}");
+}
+
+#[test]
+fn a_node_that_votes_long_before_the_others_keeps_its_relays() {
+    let mut network = relaying(1);
+    let leader = network.leader(Round(0));
+    let early = (leader + 1) % VALIDATORS;
+    let late: Group = (0..VALIDATORS).filter(|id| ![leader, early].contains(id)).collect();
+    network.run_for(Duration::from_millis(200));
+    let asked = receivers(&mut network, early, asks_to_relay);
+    network.hold(late, Thread::Executor);
+    network.run_for(Duration::from_millis(450));
+    assert_eq!(network.signed_by(early, network.height().next()).len(), 1);
+    assert_eq!(asked.take().len(), 0);
+}
+
+#[test]
+fn a_node_whose_neighbours_are_all_slow_to_answer_takes_no_column_directly() {
+    let mut network = relaying(1);
+    network.run_for(Duration::from_millis(200));
+    let others: Group = (0..VALIDATORS).filter(|id| id % COLUMNS != 0).collect();
+    let slow = Rule::new(others, 0, Effect::Lag(Duration::from_millis(150)));
+    network.impose(slow);
+    let is_own = |it: &Message| matches!(it, Message::Consensus(Consensus::Feed(Feed::Own)));
+    let asked = receivers(&mut network, 0, is_own);
+    network.run_until(network.height().next());
+    network.run_for(Duration::from_millis(200));
+    assert_eq!(asked.take().len(), 0);
 }

@@ -462,9 +462,13 @@ impl Sources {
             |it: &Relay| 2 * count(it) < middle && it.heard + patience * 3 / 4 <= fx.now;
         let silent =
             self.relays.iter().filter(|(_, it)| is_silent(it) && !sending.contains(&it.id));
+        // Stand-ins that fail to answer for most columns are slow and not dead. To take all those columns
+        // directly would slow everyone down further.
+        let are_few =
+            2 * self.relays.values().filter(|it| it.has_failed).count() <= self.relays.len();
         for column in Vec::from_iter(silent.map(|(column, _)| *column)) {
             let relay = self.relays.get_mut(&column).expect("each was just listed");
-            if relay.has_failed {
+            if relay.has_failed && are_few {
                 relay.stand_ins.clear();
             }
             let id = relay.id;

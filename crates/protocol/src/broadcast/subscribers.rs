@@ -190,6 +190,11 @@ impl Subscribers {
         self.due = Some(self.due.unwrap_or(Duration::MAX).min(now + wait));
     }
 
+    /// Whether more than half of the column's live members have sent an item of `phase`.
+    pub fn has_half_of(&self, phase: Phase) -> bool {
+        2 * self.origins_of(phase) > self.live
+    }
+
     fn origins_of(&self, phase: Phase) -> usize {
         let of_height =
             self.held.range((phase.height, ValidatorId(0))..(phase.height.next(), ValidatorId(0)));

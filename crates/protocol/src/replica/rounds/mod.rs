@@ -333,20 +333,24 @@ impl Rounds {
         let (statement, total) = (vote.statement, self.vote_set.committee.total_weight());
         let is_few = |it: &VoteBatcher| it.weight_on(&statement).is_under_a_third_of(total);
         let was_few = is_few(&self.vote_batcher);
+        let is_in_column = cx.me.is_some_and(|me| cx.columns.is_shared(me, vote.signer));
         let lacked = self.lacks_votes(&statement);
         self.vote_batcher.add(vote, &self.vote_set, cx.fx.now);
         if lacked && (self.is_tight || !self.lacks_votes(&statement)) {
             let sent = self.vote_batcher.weight_on(&statement).0 as f64 / total.0 as f64;
             cx.subscribers.hurry(2.0 / 3.0 - sent, cx.fx.now);
         }
-        if was_few && !is_few(&self.vote_batcher) {
-            let silence = cx.relay_silence();
-            cx.sources.expect(
-                Phase::of(&statement),
-                Lack { since: cx.fx.now, by: cx.fx.now + silence },
-                silence,
-            );
-        }
+        // If most relays have died, a third of the votes never comes. Then this node's own column shows
+        // that others should have voted by now. Its own vote shows nothing, since it may be early.
+        let (phase, silence) = (Phase::of(&statement), cx.relay_silence());
+        let wait = if was_few && !is_few(&self.vote_batcher) {
+            silence
+        } else if is_in_column && cx.subscribers.has_half_of(phase) {
+            relay_patience(cx.pacemaker.to_prepared.typical()) * 2 / 3
+        } else {
+            return;
+        };
+        cx.sources.expect(phase, Lack { since: cx.fx.now, by: cx.fx.now + wait }, silence);
     }
 
     /// Does all that the height allows now. A node that does not vote only follows.
@@ -429,11 +433,8 @@ impl Rounds {
             // An early skip may be this node's alone, and the round has yet to take its course.
             let patience = relay_patience(cx.pacemaker.to_prepared.typical());
             let from = if ballot == Ballot::Skip { self.starts } else { Duration::ZERO };
-            let (from, silence) = (cx.fx.now.max(from), cx.relay_silence());
-            // If most relays have died, a third of the votes never comes to show it.
-            cx.sources.expect(phase, Lack { since: from, by: from + patience * 2 / 3 }, silence);
-            cx.sources
-                .await_certificate(phase, from + patience + asking_time(cx.columns.members()));
+            let deadline = cx.fx.now.max(from) + patience + asking_time(cx.columns.members());
+            cx.sources.await_certificate(phase, deadline);
         }
         let mut block = self.proposed_block(ballot);
         // The draft has named a new block's batches.
