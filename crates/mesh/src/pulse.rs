@@ -1,6 +1,5 @@
 //! When to ping a link, what its round trip is, and when it is dead.
 
-use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
 use keyturn_chain::ValidatorId;
@@ -10,9 +9,6 @@ use super::Mesh;
 use super::channel::{Channel, Traffic};
 use super::fault::Fault;
 use super::limits::{DEAD_TICKS, MAX_PING_GAP_TICKS, PING_GAP_FACTOR, PONG_PATIENCE, QUIET_TICKS};
-
-/// Round trips count as alike in steps of this.
-const ALIKE_MS: u128 = 32;
 
 pub struct Pulse {
     /// The newest samples. Queues and busy processors only ever add to one, so the least counts.
@@ -41,12 +37,6 @@ impl Pulse {
 
     pub fn round_trip(&self) -> Duration {
         self.samples.into_iter().fold(Duration::MAX, Duration::min)
-    }
-
-    /// Far peers come first, as near ones have time to spare. Peers alike come in random order, or
-    /// all validators' votes would meet on one peer's link at a time.
-    pub fn place_in_broadcast(&self) -> impl Ord + use<> {
-        (Reverse(self.round_trip().as_millis() / ALIKE_MS), rand::random::<u16>())
     }
 
     pub fn quiet_ticks(&self) -> u32 {

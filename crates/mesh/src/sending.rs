@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use keyturn_protocol::{Peer, To};
+use rand::seq::SliceRandom;
 
 use super::Mesh;
 use super::channel::Channel;
@@ -45,7 +46,6 @@ impl Mesh {
             if message.is_confidential && !session.may_read(&self.credentials) {
                 continue;
             }
-            let place = session.pulse.place_in_broadcast();
             if message.is_request {
                 link.budget.note_request();
                 self.due.read.extend(link.can_read().then_some(*id));
@@ -54,7 +54,7 @@ impl Mesh {
                 continue;
             }
             if is_vote || !link.channel.can_write() {
-                turns.push((place, *id));
+                turns.push(*id);
             }
             if message.precedence == Precedence::Transfers {
                 self.with_transfers.insert(*id);
@@ -62,8 +62,8 @@ impl Mesh {
             let is_taken = link.channel.outbox.push(message, link.budget.allowance.queue_bytes);
             *if is_taken { &mut sent } else { &mut dropped } += 1;
         }
-        turns.sort_unstable();
-        let turns = turns.into_iter().map(|(_, id)| id);
+        // In one order, all validators' votes would meet on one peer's link at a time.
+        turns.shuffle(&mut rand::rng());
         if is_vote {
             self.due.vote.extend(turns);
         } else {

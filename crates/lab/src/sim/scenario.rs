@@ -55,7 +55,6 @@ impl Simulation {
                 recorded_ahead: (seed.0 % 4 == 3).then_some(1),
                 heavy: (seed.0 % 5 == 2).then_some(true),
                 cores: std::num::NonZero::new(seed.0 as u32 % 7),
-                ..Tuning::default()
             },
             piles_up: rng.percent(25),
             trace,

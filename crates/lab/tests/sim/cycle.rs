@@ -80,17 +80,15 @@ fn relay_of(network: &mut Simulation, node: usize, column: usize) -> usize {
 
 #[test]
 fn a_block_that_is_a_little_late_delays_no_later_one() {
-    let [owing, waiting] = [true, false].map(|arrears| {
-        let mut network = relaying(Tuning { arrears: Some(arrears), ..Tuning::default() });
-        let start = network.now();
-        let late = network.impose(Rule::new(ALL, ALL, Effect::Lag(ms(600))).only(has_commit));
-        let last = network.height() + 6;
-        network.run_for(ms(1080));
-        network.lift(late);
-        network.run_until(last);
-        network.now() - start
-    });
-    assert!(owing < ms(3020) && waiting > ms(3080), "{owing:?}, {waiting:?}");
+    let mut network = relaying(Tuning::default());
+    let start = network.now();
+    let late = network.impose(Rule::new(ALL, ALL, Effect::Lag(ms(600))).only(has_commit));
+    let last = network.height() + 6;
+    network.run_for(ms(1080));
+    network.lift(late);
+    network.run_until(last);
+    let took = network.now() - start;
+    assert!(took < ms(3020), "six blocks took {took:?}");
 }
 
 #[test]
@@ -140,17 +138,14 @@ fn a_relay_that_a_stand_in_outruns_is_replaced_only_the_second_time() {
 
 #[test]
 fn a_node_whose_relay_is_slow_takes_a_blocks_last_batches_from_one_that_has_prepared() {
-    let [early, patient] = [true, false].map(|early_pulls| {
-        let mut network =
-            with_no_spare_vote(Tuning { early_pulls: Some(early_pulls), ..Tuning::default() });
-        let (node, lane) = (VALIDATORS - 4, VALIDATORS - 3);
-        let relay = relay_of(&mut network, node, lane % COLUMNS);
-        network.run_for(ms(400));
-        network.impose(Rule::new(relay, node, Effect::Lag(ms(300))).of_data());
-        network.pay_at(lane);
-        next_block(&mut network) + ms(400)
-    });
-    assert!(early + ms(50) < patient, "{early:?}, {patient:?}");
+    let mut network = with_no_spare_vote(Tuning::default());
+    let (node, lane) = (VALIDATORS - 4, VALIDATORS - 3);
+    let relay = relay_of(&mut network, node, lane % COLUMNS);
+    network.run_for(ms(400));
+    network.impose(Rule::new(relay, node, Effect::Lag(ms(300))).of_data());
+    network.pay_at(lane);
+    let took = next_block(&mut network);
+    assert!(took < ms(160), "{took:?}");
 }
 
 /// The round of a block whose leader drafts nothing for 400 ms after its cut, while dear batches wait.

@@ -12,6 +12,7 @@ use keyturn_mempool::{LEAST_RATION, size};
 use keyturn_protocol::wiring::LinkNotice;
 use keyturn_protocol::{Consensus, Dialect, Message, Outgoing, Peer, To};
 use mio::{Events, Poll, Token, Waker};
+use rand::seq::SliceRandom;
 
 use super::{Bridge, VoteConnection};
 use crate::fault::Fault;
@@ -169,14 +170,14 @@ impl VoteLinks {
             reaches_all &= route.links.len() == usize::from(routed.is_some());
             let Some(connection) = routed else { continue };
             if !connection.channel.can_write() {
-                turns.push((connection.pulse.place_in_broadcast(), *id));
+                turns.push(*id);
             }
             let limit = connection.budget.allowance.queue_bytes;
             let is_taken = connection.channel.outbox.push(message, limit);
             *if is_taken { &mut sent } else { &mut dropped } += 1;
         }
-        turns.sort_unstable();
-        self.to_write.extend(turns.into_iter().map(|(_, id)| id));
+        turns.shuffle(&mut rand::rng());
+        self.to_write.extend(turns);
         self.counters.sent_messages.fetch_add(sent, Relaxed);
         self.counters.dropped_messages.fetch_add(dropped, Relaxed);
         reaches_all

@@ -66,7 +66,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     let config = Arc::new(inherited.map_or_else(|| home.config(), Ok)?);
     let genesis = Arc::new(home.genesis()?);
     let mut tuning = tuning::from_environment()?;
-    tuning.cores = tuning.cores.or(config.workers.try_into().ok());
+    tuning.cores = config.workers.try_into().ok();
     process::prepare(config.workers.get())?;
     // It may wait for its addresses, and has nobody to say goodbye to until it listens.
     let exits_at_once = signals::exit_when_stopped()?;

@@ -132,8 +132,7 @@ impl Replica {
 impl Context {
     /// A second cut is worth its hop only where batches are cheap, and blocks leave room for it.
     fn may_owe(&self) -> bool {
-        let is_dear = self.columns.has_relays() || self.has_heavy_blocks();
-        (self.has_tight_blocks() || is_dear) && self.tuning.arrears.unwrap_or(true)
+        self.has_tight_blocks() || self.columns.has_relays() || self.has_heavy_blocks()
     }
 
     /// A node that does not vote takes no relays, since it has to hear how far each of its peers is.

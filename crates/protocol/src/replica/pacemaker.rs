@@ -7,8 +7,7 @@ use keyturn_chain::{Height, ValidatorId};
 
 use super::tuning::{
     COMMIT_SLACK, FIRST_GUESS, LATE_LEADERS, MAX_BACKOFF, MAX_CARRIED_BACKOFF, MAX_MEASURE,
-    NEWCOMER_BLOCKS, PROPOSAL_SLACK, RECENT_MEASURES, ROUND_SLACK, UNSEEN_DELAY, max_arrears,
-    max_pace_correction,
+    PROPOSAL_SLACK, RECENT_MEASURES, ROUND_SLACK, UNSEEN_DELAY, max_arrears, max_pace_correction,
 };
 
 /// The last few measures of one delay.
@@ -60,7 +59,6 @@ pub struct Pacemaker {
     glimpse: Option<(Height, Duration)>,
     /// Whether `due` has been in step with the leaders since the last jump.
     in_step: bool,
-    newcomer_blocks: u32,
     /// How much later than this node the last few leaders were.
     lags: VecDeque<Duration>,
     backoff: u32,
@@ -81,7 +79,6 @@ impl Pacemaker {
             leader_due: None,
             glimpse: None,
             in_step: false,
-            newcomer_blocks: 0,
             lags: VecDeque::new(),
             backoff: 0,
             timed_out: false,
@@ -121,9 +118,6 @@ impl Pacemaker {
             // On a thin link, the proposal can come after the votes on it.
             None => self.in_step &= blocks == 1,
         }
-        if blocks > 1 {
-            self.newcomer_blocks = NEWCOMER_BLOCKS;
-        }
         let last_due = match self.glimpse {
             _ if self.in_step => self.due,
             Some((height, due)) if height.next() == open => due,
@@ -147,10 +141,8 @@ impl Pacemaker {
     /// Delays only ever make a leader look late. So an early leader is believed at once, and late
     /// ones only when several in a row agree; otherwise every block would slow the pace a little.
     fn follow(&mut self, leader_due: Duration) {
-        let is_newcomer = self.newcomer_blocks > 0;
-        self.newcomer_blocks -= u32::from(is_newcomer);
-        if !std::mem::replace(&mut self.in_step, true) || is_newcomer {
-            self.due = if is_newcomer { leader_due } else { self.due.min(leader_due) };
+        if !std::mem::replace(&mut self.in_step, true) {
+            self.due = self.due.min(leader_due);
             self.lags.clear();
             return;
         }
@@ -275,13 +267,6 @@ mod tests {
     #[test]
     fn a_node_that_runs_early_falls_back_in_step() {
         assert_eq!(run(&mut in_step(), 20, |_| ms(200)), ms(10_200) - UNSEEN_DELAY);
-    }
-
-    #[test]
-    fn a_node_that_caught_up_too_early_is_in_step_after_one_block() {
-        let mut pacemaker = Pacemaker::new(ms(500));
-        pacemaker.advance(ms(0), (Height(9), 9), ms(50), false);
-        assert_eq!(run(&mut pacemaker, 1, |_| ms(140)), ms(640));
     }
 
     #[test]

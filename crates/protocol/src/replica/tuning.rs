@@ -29,12 +29,9 @@ pub struct Tuning {
     pub recorded_ahead: Option<usize>,
     /// Whether blocks count as heavy, whatever they cost.
     pub heavy: Option<bool>,
-    /// The cores that verify transfers. A node sets it to its own.
+    /// The cores that verify transfers. It is no switch: a node sets it to its own.
+    #[serde(skip)]
     pub cores: Option<NonZeroU32>,
-    /// With `false`, each late block delays the later ones, as in release 0.4 (journal/cycle.md).
-    pub arrears: Option<bool>,
-    /// With `false`, a node waits for a slow relay though its neighbours have prepared (the same entry).
-    pub early_pulls: Option<bool>,
 }
 
 impl Tuning {
@@ -166,8 +163,6 @@ pub fn max_pace_correction(block: Duration) -> Duration {
 pub fn max_arrears(block: Duration) -> Duration {
     block / 3
 }
-/// For this many blocks after it has caught up, a node takes its due time from the leaders alone.
-pub const NEWCOMER_BLOCKS: u32 = 3;
 
 // Wall clocks
 

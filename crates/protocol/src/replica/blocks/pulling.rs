@@ -172,7 +172,6 @@ impl KnownBlock {
     fn is_left_out(&mut self, hash: Hash, vote_set: &VoteSet, cx: &mut Context) -> bool {
         let quiet_since = *self.quiet_since.get_or_insert(cx.fx.now);
         cx.columns.has_relays()
-            && cx.tuning.early_pulls.unwrap_or(true)
             && self.pulls == 0
             && self.lacking > 0
             && cx.fx.reached(quiet_since + PULL_GRACE)

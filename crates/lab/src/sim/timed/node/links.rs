@@ -235,8 +235,7 @@ impl Node<'_> {
         });
     }
 
-    /// The machines that `to` names, with their links' numbers. Far peers come first, as near ones
-    /// have time to spare.
+    /// The machines that `to` names, with their links' numbers. They come in random order.
     fn receivers(&mut self, to: To) -> Vec<(usize, u64)> {
         let links = &self.process.as_ref().expect("a thread runs in a process").links;
         let candidates = match to {
@@ -251,8 +250,7 @@ impl Node<'_> {
                 (To::Validators { first }, Peer::Validator(id)) => first == Some(id),
                 _ => return None,
             };
-            let distance = link.round_trip.as_millis() as u64 / 32;
-            Some((Reverse((is_first, distance)), self.rng.number(0..=1 << 20), far, link.number))
+            Some((Reverse(is_first), self.rng.number(0..=1 << 20), far, link.number))
         };
         let mut ranked: Vec<_> = candidates.filter_map(rank).collect();
         ranked.sort_unstable();

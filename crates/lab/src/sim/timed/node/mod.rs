@@ -172,7 +172,7 @@ impl<'a> Node<'a> {
         let recovered = self.log.open_for_node(keeper, settings.nonce);
         let guard = Guard::new(&recovered);
         let mut tuning = self.stage.scenario.tuning;
-        tuning.cores = tuning.cores.or(self.stage.scenario.cores.try_into().ok());
+        tuning.cores = self.stage.scenario.cores.try_into().ok();
         let replica = Replica::new(genesis, settings, recovered).tuned(tuning);
         self.has_power = true;
         self.process = Some(Box::new(Process {
