@@ -114,7 +114,7 @@ def test_an_issuer_funds_suspends_and_redeems(network, client, issuer, dollars, 
     assert money(client, one, other, issuer) == [(500, 0), (40, 0), (0, 0)]
 
     def inflate(request, answer):
-        if request.url.path == "/v1/supply":
+        if request.url.path in ("/v1/supply", "/v1/assets"):
             proof = decode(AssetsProof, bytes.fromhex(answer["proof"]))
             assets = (proof.assets[0], replace(usd, supply=1))
             answer["proof"] = encode(replace(proof, assets=assets)).hex()

@@ -149,12 +149,14 @@ pub fn seeds() -> Vec<Vec<u8>> {
             r#"<Document xmlns="urn:iso:std:iso:20022:tech:xsd:{definition}"><{body}>{inner}</{body}></Document>"#
         )
     };
-    let names = "<OrgnlGrpInf><OrgnlMsgId>I</OrgnlMsgId></OrgnlGrpInf><OrgnlTxId>T</OrgnlTxId>";
+    let names = "<OrgnlGrpInf><OrgnlMsgId>I</OrgnlMsgId><OrgnlMsgNmId>N</OrgnlMsgNmId></OrgnlGrpInf><OrgnlTxId>T</OrgnlTxId>";
     let (header, agent) = (
-        "<GrpHdr><MsgId>M</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr>",
+        "<GrpHdr><MsgId>M</MsgId><CreDtTm>2027-01-04T09:00:00Z</CreDtTm><NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>",
         "<FinInstnId><BICFI>BBBBFRPP</BICFI></FinInstnId>",
     );
-    let assignment = format!("<Assgnmt><Id>K</Id><Assgne><Agt>{agent}</Agt></Assgne></Assgnmt>");
+    let assignment = format!(
+        "<Assgnmt><Id>K</Id><Assgnr><Pty/></Assgnr><Assgne><Agt>{agent}</Agt></Assgne><CreDtTm>2027-01-04T09:00:00Z</CreDtTm></Assgnmt>"
+    );
     let (reason, sum) = (
         "<StsRsnInf><Rsn><Cd>AC04</Cd></Rsn></StsRsnInf>",
         r#"<RtrdIntrBkSttlmAmt Ccy="EUR">1.5</RtrdIntrBkSttlmAmt>"#,
@@ -178,7 +180,9 @@ pub fn seeds() -> Vec<Vec<u8>> {
         document(
             "camt.056.001.08",
             "FIToFIPmtCxlReq",
-            format!("{assignment}<Undrlyg><TxInf>{names}</TxInf></Undrlyg>"),
+            format!(
+                "{assignment}<Undrlyg><TxInf>{names}</TxInf><TxInf><CxlId>C</CxlId></TxInf></Undrlyg>"
+            ),
         ),
         document(
             "camt.029.001.09",
@@ -187,4 +191,15 @@ pub fn seeds() -> Vec<Vec<u8>> {
         ),
     ];
     documents.map(Vec::from).into_iter().chain([packed.expect("it is short").to_vec()]).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_seeds_are_valid_enough_to_be_sealed() {
+        let letters = |it: &Vec<u8>| Some(sealed(it, Kind::of(it)?).unwrap().len());
+        assert_eq!(Vec::from_iter(seeds().iter().filter_map(letters)), [1, 0, 1, 0, 2, 1]);
+    }
 }

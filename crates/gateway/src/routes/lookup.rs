@@ -74,7 +74,7 @@ pub async fn receipt(
     (status = NOT_FOUND, body = ErrorBody, description = "The account has had none up to `unpaid_through`."),
     (status = CONFLICT, body = ErrorBody, description = "It gives no `created`, and the payer has used the reference with one."),
 ))]
-pub async fn received(
+pub async fn incoming_payment(
     State(app): State<Arc<App>>,
     Path((payer, Name(text))): Path<(AccountId, Name)>,
     Query(which): Query<Which>,

@@ -72,7 +72,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(terms::settle))
         .routes(routes!(account::account))
         .routes(routes!(incoming::incoming))
-        .routes(routes!(lookup::received))
+        .routes(routes!(lookup::incoming_payment))
         .routes(routes!(iso20022::transfer))
         .routes(routes!(iso20022::inbox::inbox))
         .routes(routes!(iso20022::disclosure::received))

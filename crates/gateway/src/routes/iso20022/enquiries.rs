@@ -99,18 +99,11 @@ impl App {
         }
         let receipt =
             self.queued_read(async { Ok(Box::pin(self.light().receipt_of(&first)).await) });
-        let pledges = match (receipt.await?, amount) {
-            (Ok(receipt), _)
-                if amount.is_some_and(|it| it != receipt.transfer.order.effect().2) =>
-            {
-                return Err(conflict(&first, reference));
-            }
-            (Ok(receipt), _) => {
-                let hold = Hold::of(&receipt.transfer.order, first.height, 0);
-                Vec::from_iter(hold.map(|it| it.pledge))
-            }
-            // The log proves a credit transfer's end to whoever guesses its receiver.
-            (Err(error), Some(amount)) if error.is_pruned() => {
+        let ended = |(_, end): (Pledge, HoldEnd)| Status::Ended(end, Some(proved(first)));
+        let order = match (receipt.await?, amount) {
+            (Ok(receipt), _) => receipt.transfer.order,
+            // The log proves a credit transfer's end to whoever guesses its receiver. Nothing else proves the amount.
+            (Err(error), Some(amount)) if error.is_pruned() && status.is_none() => {
                 let (sender, details) = (self.teller().account(), Details::NONE);
                 let pledge = |receiver| Pledge {
                     sender,
@@ -119,15 +112,19 @@ impl App {
                     amount,
                     details: details.clone(),
                 };
-                reader.known.roll.directory.accounts().map(pledge).collect()
+                let pledges = reader.known.roll.directory.accounts().map(pledge).collect();
+                return self.first_end(pledges).await?.map(ended).ok_or_else(|| error.into());
             }
             (Err(error), _) => return Err(error.into()),
         };
         match status {
+            _ if amount.is_some_and(|it| it != order.effect().2) => {
+                Err(conflict(&first, reference))
+            }
             Some(status) => Ok(status),
             None => {
-                let end = self.first_end(pledges).await?;
-                Ok(end.map_or(OPEN, |(_, end)| Status::Ended(end, Some(proved(first)))))
+                let pledge = Hold::of(&order, first.height, 0).map(|it| it.pledge);
+                Ok(self.first_end(Vec::from_iter(pledge)).await?.map_or(OPEN, ended))
             }
         }
     }

@@ -53,6 +53,12 @@ fn a_transfer_keeps_its_status_at_any_copy_with_no_history_and_no_node_has_a_cus
     }
     let amount = r#"<OrgnlTxRef><IntrBkSttlmAmt Ccy="EUR">12.5</IntrBkSttlmAmt></OrgnlTxRef>"#;
     assert_eq!(forgetful.send(&enquiry(&(uetr(2) + amount))), "RJCT AC04");
+    town.sandbox.ok("member add test:5 --agent MUTEDEFF --from test:0");
+    assert_eq!(alder.send(&transfer(6).replace("BANKDE01", "MUTEDEFF")), "ACSC");
+    for asked in [2, 6].map(|it| enquiry(&(uetr(it) + &amount.replace("12.5", "99")))) {
+        refused(409, "conflict", alder.post(&asked));
+        refused(503, "pruned", forgetful.post(&asked));
+    }
     assert_eq!([1, 3, 9].map(|it| alder.send(&enquiry(&uetr(it)))), ["ACSC", "RJCT AB05", "PDNG"]);
 
     // A copy that has seen nothing lists the same, and a second answer changes nothing.
@@ -134,6 +140,25 @@ fn a_cursor_within_a_block_misses_and_repeats_nothing_and_one_report_answers_all
         payer.join().unwrap();
     });
     assert_eq!(town.paid(), 10_000);
+}
+
+#[test]
+fn transfers_that_wait_for_a_silent_bank_hold_up_no_other() {
+    let town = Town::new();
+    town.sandbox.ok("account new mute");
+    town.sandbox.ok("account open mute --from test:0 --amount 1");
+    town.sandbox.ok("member add mute --agent MUTEDEFF --from test:0");
+    town.sandbox.ok("member key --from mute");
+    let [alder, birch] = town.both();
+    let many = transfers(&Vec::from_iter((100..1100).map(|it| (it, "1"))));
+    let request = alder.gateway.request(reqwest::Method::POST, "/v1/iso20022");
+    std::thread::spawn(move || request.body(many.replace("BANKDE01", "MUTEDEFF")).send());
+    let held = || alder.gateway.read("/v1/account")["held"].take();
+    until("all are held", || held() == "100000");
+    assert_eq!(
+        (&*alder.transfer(&transfer(1), &birch, ACCEPT).1, held()),
+        ("ACSC", "100000".into())
+    );
 }
 
 #[test]
