@@ -93,6 +93,8 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [one-search-before-signing](one-search-before-signing.md) | A reference is signed only after a search of all the account's orders |
 | [payment-files](payment-files.md) | `pay` accepts only what it understands, and no reference that reads as a value |
 | [inbox](inbox.md) | How gateways with no state deliver, answer and wait for credit transfers, with no read for each |
+| [schemas](schemas.md) | Both gateways hold a message to a table that is derived from its schema |
+| [bytes-of-a-credit-transfer](bytes-of-a-credit-transfer.md) | Letters leave less often, fill their dispatches and are packed with a dictionary |
 | [iso-20022](iso-20022.md) | A transaction that cannot be paid is cancelled, so that its rejection stays true |
 | [claims-of-transactions](claims-of-transactions.md) | An order that moves nothing locks the other spelling of a `TxId` |
 | [One way to pay](one-way-to-pay.md) | One call over a state machine with no I/O, and what its simulator found |

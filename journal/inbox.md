@@ -43,8 +43,7 @@ A stale key does no harm, since the chain drops that message and the gateway sea
 
 ## Documents
 
-The receiver gets the sender's own elements, in the sender's version, and the gateway changes only the header's id and totals. Rewriting them into one version would lose what that lacks.
-The project holds no copy of the schemas, so the gateway checks only that the document is well-formed and has the parts that every version requires.
+The receiver gets the sender's own elements, and the gateway changes only the header's id and totals. [Both gateways hold them to a schema](schemas.md).
 
 A payment with no message is listed as a camt.053 with one entry. As a pacs.002 with `ACSC` it would look like the end of a transfer that the bank has never seen.
 
@@ -78,10 +77,16 @@ The inbox now opens letters on all cores, and an answer has up to 10,000 message
 
 In that run one order took 0.85 s in the network, and a credit transfer takes two. So even with no backlog its median will be near 2 s.
 
+## A stream that hides a quiet bank's transfers
+
+The load tests give a bank ten minutes to answer, so that a slow machine fails none. That hid a fault. A bank that only receives has no receipts of its own, so nothing showed that its stream was late.
+A node that sent only signs of life was believed for ten seconds, and every transfer in the first three of those expired. Proving the tip each second would cost a certificate of up to 341 KB.
+So a quiet stream asks one node a second, in turn, for the account's running hash, with no proof. Only another hash starts the verified read. A liar can so cause one read in each turn, and hide nothing.
+
 ## What remains
 
 - An inbox that falls more than 7 s behind lists only transfers that have already expired, until its load falls. The payers do not slow down, since a silent bank looks the same to them.
-- A transfer took 2.2 KB in the network, over twice what full envelopes would take. Fewer and larger dispatches, or a context that lasts for many blocks, would save that.
+- [Capsules are still two fifths of a transfer's bytes](bytes-of-a-credit-transfer.md).
 
 ## How it is checked
 

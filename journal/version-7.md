@@ -111,9 +111,7 @@ A plain payment is not measurably slower. These are medians of seven or eight ru
 | Execution of one, in µs, with its range | 3.02 (2.97–3.29) | 3.13 (2.95–3.24) | 3.09 (2.47–3.31) |
 | Payments a second with `--bulk 100` | 262,935 | 263,426 | 265,215 |
 
-No network has yet made 10,000 credit transfers a second. Only the limits allow it.
-
 ## How it is checked
 
 The ledger's tests compare seeded traffic with a model, through replay, redo and snapshots. The simulator's judge keeps its own register, deadlines and log, and six planted bugs show that it can fail.
-The format has no golden files while it may change. Until then `clients/python/tests/version_7.json` pins its bytes: the ledger writes them, and Python's verifier reads them.
+`golden/chains/recorded-7` holds a real network's files, and `clients/python/tests/version_7.json` pins the rarer bytes: the ledger writes them, and Python's verifier reads them.

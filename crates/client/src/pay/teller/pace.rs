@@ -13,7 +13,7 @@ use keyturn_chain::Height;
 const MARGIN: f64 = 0.03;
 
 /// What a payment waits for. Letters to one receiver share a capsule of over a kilobyte if they leave
-/// together, so they leave less often (journal/inbox.md).
+/// together, so they leave less often (journal/bytes-of-a-credit-transfer.md).
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Queue {
     Plain,

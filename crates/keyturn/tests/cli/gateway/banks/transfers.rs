@@ -152,7 +152,9 @@ fn transfers_that_wait_for_a_silent_bank_hold_up_no_other() {
     let [alder, birch] = town.both();
     let many = transfers(&Vec::from_iter((100..1100).map(|it| (it, "1"))));
     let request = alder.gateway.request(reqwest::Method::POST, "/v1/iso20022");
-    std::thread::spawn(move || request.body(many.replace("BANKDE01", "MUTEDEFF")).send());
+    std::thread::spawn(move || {
+        crate::gateway::send(request.body(many.replace("BANKDE01", "MUTEDEFF")))
+    });
     let held = || alder.gateway.read("/v1/account")["held"].take();
     until("all are held", || held() == "100000");
     assert_eq!(
