@@ -7,6 +7,7 @@ pub mod failure;
 pub mod files;
 pub mod load;
 pub mod localnet;
+pub mod memory;
 pub mod network;
 pub mod operator;
 pub mod output;

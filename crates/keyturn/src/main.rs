@@ -1,5 +1,5 @@
 /// A node frees on one thread much of what it allocates on another, which the C library's allocator
-/// is slow at. Huge pages are off, since they raise a small node's memory by half.
+/// is slow at.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -9,6 +9,7 @@ fn main() -> std::process::ExitCode {
     #[cfg(target_os = "linux")]
     rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)
         .expect("any process may forbid its own core dumps");
+    keyturn::memory::forbid_huge_pages();
     let status = keyturn::output::main(keyturn::commands::Command::run);
     if keyturn_signer::has_used_a_token() {
         // All output is flushed, and this way out runs no library's clean-up.

@@ -75,7 +75,7 @@ impl Args {
         self.logs.start()?;
         signals::ignore_reloads()?;
         exit_on_panic();
-        super::node::keep_freed_memory();
+        crate::memory::keep_freed();
         let (source, search) = (&self.source, self.from.search(Height::GENESIS)?);
         let light = source.light(source.notice_logger())?;
         let (holders, published) = (self.holders()?, Box::new(source.roots.checkpoint_reader()?));

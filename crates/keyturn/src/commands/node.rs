@@ -9,6 +9,7 @@ use serde_json::json;
 
 use super::logs::Logs;
 use crate::failure::{BAD_INPUT, Result, WithCode};
+use crate::memory;
 use crate::output::Report;
 
 #[derive(Debug, clap::Args)]
@@ -37,7 +38,8 @@ impl Run {
             return give_up_above(&Home::new(self.home), Height(last)).code(BAD_INPUT);
         }
         self.logs.start()?;
-        keep_freed_memory();
+        memory::keep_freed();
+        memory::allow_huge_pages();
         match keyturn_node::run(&Home::new(self.home)) {
             Ok(()) => Ok(Report::new(&json!({"stopped": true}), "Stopped")),
             Err(error) if error.is::<HomeError>() => Err(error).code(BAD_INPUT),
@@ -59,12 +61,4 @@ fn give_up_above(home: &Home, last: Height) -> Result<Report> {
     }
     let text = format!("The chain ends at block {last}. The rest is in {}", aside.display());
     Ok(Report::new(&json!({"height": last, "set_aside": aside.display().to_string()}), text))
-}
-
-/// Every block frees megabytes that the next one needs again, and on a virtual machine a page that
-/// was given back is dear to get. The allocator waits four times this long, so a minute.
-pub(super) fn keep_freed_memory() {
-    if std::env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
-        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 15_000);
-    }
 }
