@@ -111,8 +111,8 @@ before the replica can refuse it.
 | Longest other message | 4 MiB | 4 MiB |
 | Rate read, where a message counts 16 KiB extra | 64 MiB/s; 1 MiB/s for ten minutes after a validator has sent forgeries | 4 MiB/s |
 | Bytes that a voting node reads unasked | 4 MiB/s, plus twice the last block for each block time | The same |
-| Waiting to be sent, in each of three queues | 16 MiB | 4 MiB |
-| Sync served | up to `sync_mbit_s` | a quarter of that |
+| Waiting to be sent, in each of three queues | 16 MiB | 8 MiB |
+| Sync served | up to `sync_mbit_s` | The same, but a quarter as much as a validator that asks too |
 
 Votes, pings and requests go before transfers that have not left yet, and history goes last. A peer whose queue is full loses its own messages, and fetches what it missed. Half-read messages and unsent sync answers
 of all links together may take 64 MiB more than one longest message; past that, the link that holds most is closed, and guests' links first.

@@ -30,3 +30,23 @@ The third runs shared their cores with builds. The build that yields also has vo
 **No build keeps a return within 1.2 times the p99.** Yielding is no better than the noise, and the cause was not traced. The returning validators' batches and pulls cross the same line, and do not yield.
 
 **Against it.** The simulators' links would not yield. Thirty links at the least rate still take 40 Mbit/s of a line. A returning node whose processor is so busy that its pongs are late gets its history more slowly.
+
+## With the rebuilt path
+
+`keyturn-lab bench migration --validators 8 --seconds 45 --scenario thin-line --line-mbit 15 --accounts 2000 --round-trip-ms 80`, on eight cores of their own. The seeds 2 to 4 ran side by side.
+Release 0.4.1 had stopped blocks for 3.3 s here, with a p99 of 4.2 times that while the wave was down. It was not run again.
+
+| f36c8013, by seed | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| The p99 while the wave is down, ms | 829 | 845 | 813 | 829 |
+| While it returns, over that | 1.16 | 1.00 | 0.99 | 1.01 |
+| The longest gap between blocks, ms | 582 | 875 | 758 | 771 |
+| Until the wave is back, s | 1.3 | 1.3 | 1.1 | 1.3 |
+
+**That meets the limit of 1.2 times,** and the line dropped no packet. Each returning validator has a near peer here. One that has none still fetches over the line, and does not yield.
+Requests for headers went to any peer, with a certificate and up to four bodies in each answer. They now go to near ones too.
+
+## A guest gets the rate that validators leave
+
+A guest paid fourfold for its bytes, so a follower with one peer got 100 Mbit/s. With a full window at 100,000 payments a second, it waited 102 of its 123 s for a snapshot of 1.37 GB.
+That cap protected nothing, since four guests could take the whole rate. The factor now only orders those who wait, and still limits a guest's share of the serving thread.

@@ -128,7 +128,8 @@ impl Allowance {
         transfers_bytes: 0,
         signatures_bytes: 0,
         history_bytes: 0,
-        queue_bytes: 4 << 20,
+        // A guest asks for four pieces of history at once.
+        queue_bytes: 8 << 20,
         bytes_a_second: GUEST_BYTES_A_SECOND,
     };
 

@@ -94,7 +94,9 @@ struct FairQueue<T> {
 }
 
 struct Asker<T> {
+    /// When it has paid for its last answer, and its place among those that have.
     free_at: Instant,
+    turn: Instant,
     requests: VecDeque<T>,
 }
 
@@ -104,7 +106,7 @@ impl<T> FairQueue<T> {
     }
 
     fn push(&mut self, now: Instant, peer: Peer, request: T) {
-        let fresh = || Asker { free_at: now, requests: VecDeque::new() };
+        let fresh = || Asker { free_at: now, turn: now, requests: VecDeque::new() };
         let waiting = self.peers.entry(peer).or_insert_with(fresh);
         if waiting.requests.len() < MAX_WAITING_A_PEER {
             waiting.requests.push_back(request);
@@ -117,8 +119,8 @@ impl<T> FairQueue<T> {
 
     fn next(&self) -> Option<(Instant, Peer)> {
         let waiting = self.peers.iter().filter(|(_, waiting)| !waiting.requests.is_empty());
-        let (free_at, peer) = waiting.map(|(peer, waiting)| (waiting.free_at, *peer)).min()?;
-        Some((free_at.max(self.free_at), peer))
+        let ranked = waiting.map(|(peer, it)| (it.free_at.max(self.free_at), it.turn, *peer));
+        ranked.min().map(|(due, _, peer)| (due, peer))
     }
 
     fn patience(&self, now: Instant) -> Duration {
@@ -126,18 +128,21 @@ impl<T> FairQueue<T> {
     }
 
     fn pop(&mut self, now: Instant) -> Option<(Peer, T)> {
-        self.peers.retain(|_, waiting| !waiting.requests.is_empty() || waiting.free_at > now);
+        self.peers.retain(|_, waiting| !waiting.requests.is_empty() || waiting.turn > now);
         let (_, peer) = self.next().filter(|(due, _)| *due <= now + BURST)?;
         Some((peer, self.peers.get_mut(&peer)?.requests.pop_front()?))
     }
 
-    /// A peer pays for its bytes or for the work, whichever is more. A guest pays fourfold.
+    /// A peer pays for its bytes or for the work, whichever is more. A guest pays fourfold for work.
+    /// For bytes it only lets others go first, so that a new follower gets the rate that they leave.
     fn charge(&mut self, now: Instant, peer: Peer, bytes: usize, work: Duration) {
         let sending = Duration::from_micros(8 * bytes as u64) / self.mbit_s.get();
-        self.free_at = self.free_at.max(now) + sending;
+        let begins = self.free_at.max(now);
+        self.free_at = begins + sending;
         let times = if matches!(peer, Peer::Guest(_)) { 4 } else { 1 };
         if let Some(waiting) = self.peers.get_mut(&peer) {
-            waiting.free_at = waiting.free_at.max(now) + times * sending.max(work);
+            waiting.free_at = waiting.free_at.max(now) + sending.max(times * work);
+            waiting.turn = waiting.free_at.max(begins + times * sending);
         }
     }
 }
@@ -159,6 +164,23 @@ mod tests {
         let now = start + BURST;
         turns.push(now, validator, ());
         assert_eq!((turns.pop(now), turns.peers.len()), (Some((validator, ())), 1));
+    }
+
+    #[test]
+    fn a_guest_that_is_alone_gets_the_whole_rate_and_a_quarter_of_the_thread() {
+        let answers_in_ten_seconds = |work| {
+            let (guest, start) = (Peer::Guest(7), Instant::now());
+            let (mut turns, mut now) = (FairQueue::new(NonZeroU32::new(80).unwrap(), start), start);
+            let answer = |_: &u32| {
+                turns.push(now, guest, ());
+                now += turns.patience(now);
+                turns.pop(now).unwrap();
+                turns.charge(now, guest, 1_000_000, Duration::from_millis(work));
+                now < start + Duration::from_secs(10)
+            };
+            (0..).take_while(answer).count()
+        };
+        assert_eq!([1, 100].map(answers_in_ten_seconds), [101, 26]);
     }
 
     #[test]
