@@ -40,7 +40,7 @@ impl Mesh {
         for id in routes.flat_map(|(_, ids)| ids) {
             let link = self.links.get_mut(id).expect("a route names a link");
             let session = link.session.as_mut().expect("a routed link has said hello");
-            if session.dialect < message.dialect || session.loaders.withholds(message) {
+            if session.dialect < message.dialect {
                 continue;
             }
             if message.is_confidential && !session.may_read(&self.credentials) {

@@ -81,7 +81,7 @@ impl Mesh {
                 pulse: Pulse::new(round_trip),
                 identity: Identity::default(),
                 clearance: Default::default(),
-                loaders: Loaders::new(mesh.is_loading),
+                loaders: Loaders { this_node: mesh.is_loading, peer: false },
                 greeting: None,
                 done_sent: false,
                 done_received: false,
@@ -246,7 +246,7 @@ impl Mesh {
             .ok_or(Fault::OutOfTurn)?;
         (session.instance, session.identity) = (instance, identity);
         session.greeting = Some(Greeting { order: self.hellos, guest, port: hello.port });
-        session.loaders.note_peer(hello.is_loading);
+        session.loaders.peer = hello.is_loading;
         let peer = session.identity.validator().map_or(Peer::Guest(guest), Peer::Validator);
         session.clearance.judge_anew();
         self.links.get_mut(&id).ok_or(Fault::Closed)?.exchange_clearance(&self.credentials);

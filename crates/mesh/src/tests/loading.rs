@@ -1,33 +1,8 @@
-use super::frame::Precedence;
 use super::*;
 
 fn is_calling(node: &TestNode, calls: usize) -> bool {
     let links = node.mesh.links.values();
     links.filter(|link| link.session.is_none() && link.first_write.is_some()).count() == calls
-}
-
-#[test]
-fn a_node_that_loads_gets_no_votes_or_batches_and_then_the_last_two_votes() {
-    let mut nodes = vec![TestNode::dialing(Some(0), &[])];
-    nodes.push(TestNode::dialing(Some(1), &[nodes[0].address]));
-    nodes[1].mesh.begin_loading();
-    run_until(&mut nodes, |nodes| nodes.iter().all(|node| node.peers.len() == 1));
-    let send = |node: &mut TestNode, number, precedence| {
-        node.mesh.send(EVERYONE, &Encoded::with(&numbered(number), precedence));
-    };
-    (1..=3).for_each(|number| send(&mut nodes[0], number, Precedence::Vote));
-    send(&mut nodes[0], 4, Precedence::Transfers);
-    send(&mut nodes[0], 5, Precedence::InTurn);
-    send(&mut nodes[0], 6, Precedence::Bulk);
-    run_until(&mut nodes, |nodes| nodes[1].heard.contains(&Some(6)));
-    assert_eq!(nodes[1].heard, [5, 6].map(Some));
-
-    nodes[1].mesh.end_loading();
-    run_until(&mut nodes, |nodes| nodes[1].heard.len() == 4);
-    send(&mut nodes[0], 7, Precedence::Transfers);
-    run_until(&mut nodes, |nodes| nodes[1].heard.len() == 5);
-    assert_eq!(nodes[1].heard, [5, 6, 2, 3, 7].map(Some));
-    assert_eq!(nodes[0].unlinks + nodes[1].unlinks, 0);
 }
 
 #[test]
