@@ -33,6 +33,7 @@ use keyturn_chain::{Genesis, ValidatorId};
 use keyturn_crypto::Keyring;
 use keyturn_mesh::{Credentials, Mesh, RECENT_COMMITTEES, descriptors};
 use keyturn_protocol::executor::{Executor, Settings as ExecutorSettings};
+use keyturn_protocol::wiring::Waited;
 use keyturn_protocol::{Input, Replica, Settings};
 use keyturn_signer::Credential;
 use keyturn_storage::{ChainReader, ChainWriter, Guard, Proofs};
@@ -122,8 +123,9 @@ fn start_and_run(home: &Home) -> Result<()> {
     let (nonce, guarding) = (rand::random(), watch.guarding());
     let settings = Settings { validator, keyring: keyring.clone(), nonce, guarding };
     let guard = Guard::new(&recovered);
-    let mut replica =
-        Replica::new(&genesis, settings, recovered).tuned(tuning).after(watch.waited());
+    let first = Waited { height: store.extent().headers.next(), time: Duration::ZERO };
+    let waited = Some(watch.waited()).filter(|it| !it.time.is_zero()).unwrap_or(first);
+    let mut replica = Replica::new(&genesis, settings, recovered).tuned(tuning).after(waited);
     if config.archive.is_some() {
         replica.handle(Duration::ZERO, Input::ArchiveUnread);
     }

@@ -325,8 +325,8 @@ mod tests {
         let waited = Waited { height: Height(7), time: Duration::from_millis(2100) };
         let read =
             RestartHandoff::parse(&RestartHandoff { process: [3; 16], waited }.to_text()).unwrap();
-        assert_eq!((read.process, read.waited.at(Height(7))), ([3; 16], waited.time));
-        assert_eq!(read.waited.at(Height(8)), Duration::ZERO);
+        assert_eq!(read.process, [3; 16]);
+        assert_eq!((read.waited.height, read.waited.time), (waited.height, waited.time));
     }
 
     #[test]

@@ -266,6 +266,8 @@ pub struct Replica {
     was_voting: bool,
     answers: handover::Answers,
     waited: Waited,
+    /// When it first looked for a stall.
+    started: Option<Duration>,
     awaits_archive_until: Duration,
 }
 
@@ -332,6 +334,7 @@ impl Replica {
             was_voting: false,
             answers: handover::Answers::default(),
             waited: Waited::default(),
+            started: None,
             awaits_archive_until: Duration::ZERO,
         }
     }
@@ -436,7 +439,6 @@ impl Replica {
         }
     }
 
-    /// For a process that an earlier one has restarted into.
     pub fn after(self, waited: Waited) -> Self {
         Self { waited, ..self }
     }
@@ -499,8 +501,9 @@ impl Replica {
         let Some(since) = self.storing.stored_at().filter(|_| !self.cx.core.is_settled()) else {
             return false;
         };
-        let waited = self.waited.at(self.open_height());
-        let stalls_at = since + stall_after(self.cx.pacemaker.block).saturating_sub(waited);
+        let started = *self.started.get_or_insert(self.cx.fx.now);
+        let stall = stall_after(self.cx.pacemaker.block);
+        let stalls_at = self.waited.stalls_at(self.open_height(), [started, since], stall);
         let stalled = self.cx.fx.reached(stalls_at);
         // A stall lets an intact record sign, and only holds a lost one back.
         if stalled

@@ -6,8 +6,9 @@ use keyturn_chain::Height;
 
 use crate::{Attendance, Standing, Status};
 
-/// How long a height had been open in a process when it restarted by itself. A stall is timed from
-/// that opening, so that a standby does not sit out the lease and then a whole stall.
+/// The height that was open when a process started, and how long it had been so in a process that
+/// restarted by itself. A stall is timed from that opening. So a standby does not sit out the lease and
+/// then a whole stall, nor does a node wait for one after a long load.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Waited {
     pub height: Height,
@@ -15,8 +16,14 @@ pub struct Waited {
 }
 
 impl Waited {
-    pub fn at(self, open: Height) -> Duration {
-        if open == self.height { self.time } else { Duration::ZERO }
+    /// When the `open` height counts as stalled, in a process that has `started` and has `stored` its tip.
+    pub fn stalls_at(
+        self,
+        open: Height,
+        [started, stored]: [Duration; 2],
+        stall: Duration,
+    ) -> Duration {
+        if open == self.height { started + stall.saturating_sub(self.time) } else { stored + stall }
     }
 }
 
@@ -46,5 +53,18 @@ impl Status {
         let is_heard = |it: &Attendance| !matches!(it, Attendance::Unlinked | Attendance::Silent);
         self.attendance.values().any(is_heard)
             && !Self::is_left_behind(self.open_height.back(1), self.claimed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_height_that_was_open_at_the_start_stalls_during_the_load() {
+        let seconds = Duration::from_secs;
+        let waited = Waited { height: Height(7), time: seconds(1) };
+        let stalls_at = |open| waited.stalls_at(Height(open), [100, 120].map(seconds), seconds(3));
+        assert_eq!([6, 7, 8].map(stalls_at), [123, 102, 123].map(seconds));
     }
 }
