@@ -28,7 +28,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [broadcast](broadcast.md) | Batches and votes take the same relays, on a fixed tick |
 | [vote-links](vote-links.md) | Votes have their own connection and thread, and a mark tells a late batch from a missing one |
 | [cycle](cycle.md) | A late block moves no tick, crowded relays shed subscribers, and stragglers and dead leaders cost less |
-| [relays-under-load](relays-under-load.md) | A validator that returns takes relays before it votes, and what late relays and more ticks gain |
+| [relays-under-load](relays-under-load.md) | What early relays, late relays and more ticks gain |
 | [entry-node](entry-node.md), [failover](failover.md) | Entry nodes check transfers in groups, and clients leave a silent node early |
 | [batch-files](batch-files.md) | Batches are written once, by their own thread, to a ring of files |
 | [early-opening](early-opening.md) | A height opens while the block before it is being synced, and signing waits for that |
@@ -75,7 +75,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [lean-bodies](lean-bodies.md) | A node catches up without long signatures, and fetches them once it votes |
 | [sync](sync.md), [past](past.md), [increments](increments.md) | A node catches up by evidence, votes first, and checks the past afterwards |
 | [catching-up](catching-up.md), [serving-history](serving-history.md) | Bodies come packed and from near peers, and are hashed ahead of their turn |
-| [returning](returning.md) | Where a return's seconds go, and why it slowed the others |
+| [returning](returning.md) | Where a return's seconds go, and why a validator with no seat follows by sync |
 | [recent-references](recent-references.md) | Snapshots share the last window's references, which are written once |
 | [damage](damage.md), [idle-disk](idle-disk.md) | A start deletes nothing that a crash cannot explain, and an idle node tests its disk |
 | [archive](archive.md) | History lives in an object store, with indexes that prove absence |

@@ -8,7 +8,7 @@ All figures here are predictions of `keyturn-lab predict`. Commit ffb91da8 is th
 
 It asked every lane for its batches once it had reached the tip, and chose relays only once it voted. A lane does not send again what has left, so the node pulled the next block or two whole, from one peer. Until it voted, every lane also wrote it a copy of its own.
 
-**Decision** (`early_relays`). It chooses relays as it reaches the tip, and they send what they hold for the open height. It still takes each vote from its signer, since it has to hear how far its peers are. It still pulls what it has missed of its own column.
+**Decision** (`early_relays`), which [following by sync](returning.md#a-validator-with-no-seat-is-a-follower) has since replaced. It chooses relays as it reaches the tip, and they send what they hold for the open height. It still takes each vote from its signer, since it has to hear how far its peers are. It still pulls what it has missed of its own column.
 
 | `waves --seconds 24`, 150 validators, one seed | Batches that a validator pulls a block | p99, ms | A wave votes again: the median, s |
 |---|---|---|---|
