@@ -73,7 +73,7 @@ impl Client {
         Ok((Keyring(keys.into_iter().map(|key| key.secret).collect()), doubts))
     }
 
-    fn keys_and_doubts(&self) -> Result<(Vec<KeyFile>, Doubts)> {
+    pub(crate) fn keys_and_doubts(&self) -> Result<(Vec<KeyFile>, Doubts)> {
         let Reply::KeysWithLost(keys, doubts) = self.ask(&Request::ListWithLost)? else {
             return Err(unexpected());
         };

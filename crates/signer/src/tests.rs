@@ -301,7 +301,8 @@ fn the_operator_is_shown_the_key_files_as_they_are_and_one_that_is_put_back_sign
     assert_eq!(operator.list().unwrap().len(), 1);
 
     operator.erase(&operator.generate(Scheme::ML_DSA_65).unwrap()).unwrap();
-    assert_eq!(node.list().unwrap().len(), 2, "the last copy of a key is forgotten");
+    // `list` leaves out a key once the signer has noticed that its file is gone.
+    assert_eq!(node.keys_and_doubts().unwrap().0.len(), 2, "the last copy of a key is forgotten");
 
     std::fs::hard_link(&backup, file.with_file_name("ed25519.7.key")).unwrap();
     assert_eq!(operator.erase(&key).unwrap(), crate::Erased::OneName);
