@@ -22,7 +22,7 @@ use fs_err::{File, OpenOptions};
 use crate::durable::{self, MAX_UNSYNCED_BYTES};
 use crate::frame::{Head, Payload, Preamble, ReadStored, damaged, is_damage};
 use crate::staging::Stage;
-use crate::{cache, uncached};
+use crate::{cache, scouts, uncached};
 
 /// Where a frame is. Reading it takes no lock.
 #[derive(Debug, Clone)]
@@ -56,6 +56,17 @@ impl Place {
 
     pub fn value<T: BorshDeserialize>(&self) -> io::Result<T> {
         borsh::from_slice(&self.bytes()?).map_err(|error| damaged(self.file.path(), error))
+    }
+
+    /// [`Self::value`] of a list of bytes, with no second copy.
+    pub fn list(&self) -> io::Result<Vec<u8>> {
+        let mut len = [0; size_of::<u32>()];
+        let mut list = vec![0; (self.head.len as usize).saturating_sub(len.len())];
+        self.read_at(&mut len, 0).and_then(|()| self.read_at(&mut list, len.len() as u64))?;
+        let mut payload = Payload::default();
+        [&len[..], &list].into_iter().for_each(|bytes| payload.add(bytes));
+        let is_whole = u32::from_le_bytes(len) as usize == list.len();
+        if is_whole && payload.head(self.head.key)? == self.head { Ok(list) } else { self.value() }
     }
 
     /// Reads some of the payload, unchecked.
@@ -191,6 +202,9 @@ impl FrameFile {
             let Some(head) = whole else { break };
             places.push(Place { file: Arc::clone(file), start, head });
             start += head.frame_bytes();
+            if places.len() == scouts::SAMPLE_FRAMES {
+                scouts::send(file, framing, start..len, start / places.len() as u64);
+            }
         }
         let mut spoilt = Vec::new();
         for index in first_doubtful(&places)..places.len() {

@@ -23,6 +23,7 @@ mod references;
 mod rereading;
 mod reserve;
 mod room;
+mod scouts;
 mod small_files;
 mod snapshots;
 mod staging;
