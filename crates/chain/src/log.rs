@@ -23,6 +23,11 @@ pub struct LogKey {
 impl LogKey {
     pub const BYTES: usize = 20;
 
+    #[inline]
+    pub fn from_bytes(&[a, b, c, d, ref reference @ ..]: &[u8; Self::BYTES]) -> Self {
+        Self { sender: u32::from_le_bytes([a, b, c, d]), reference: Reference(*reference) }
+    }
+
     /// Its encoding.
     #[inline]
     pub fn to_bytes(&self) -> [u8; Self::BYTES] {

@@ -183,6 +183,13 @@ impl Levels {
         }
     }
 
+    /// Makes it the tree over its leaves' parents, which has the same root.
+    pub fn drop_leaves(&mut self) {
+        if self.0.len() > 1 {
+            self.0.remove(0);
+        }
+    }
+
     /// For each of `levels` in turn, hashes its nodes over `leaves` into the level above.
     pub fn rehash(&mut self, leaves: Range<usize>, levels: Range<usize>) {
         for up in levels.start..levels.end.min(self.0.len() - 1) {

@@ -2,6 +2,7 @@
 
 use keyturn_chain::{Body, Header, Height, LogEntry, Round};
 
+use crate::accounts::Numbers;
 use crate::clear::Gist;
 use crate::execute::{Results, Setting};
 use crate::settle::RunningHashes;
@@ -17,16 +18,15 @@ pub struct Redo {
     state: State,
     /// The first way in which a body differed from what its orders give.
     verdict: Result<(), Mismatch>,
-    /// The accounts that were written, by number.
-    is_written: Vec<bool>,
+    /// The accounts that were written.
+    written: Numbers,
     /// Whether the tree was right before those writes, or has yet to be hashed at all.
     has_tree: bool,
 }
 
 impl Redo {
     pub fn new(state: State) -> Self {
-        let is_written = vec![false; state.accounts.records.len() as usize];
-        Self { verdict: Ok(()), state, is_written, has_tree: true }
+        Self { verdict: Ok(()), state, written: Numbers::default(), has_tree: true }
     }
 
     /// For a state whose summary is right, and whose accounts are neither hashed nor checked.
@@ -65,22 +65,18 @@ impl Redo {
         self.verdict = self.verdict.and(verdict);
         let Results { trace, effect: (changes, ()), .. } =
             self.state.changes(Setting::of(round, body), writes, |_| ());
-        for number in changes.accounts.numbers().map(|number| number as usize) {
-            self.is_written.resize(self.is_written.len().max(number + 1), false);
-            self.is_written[number] = true;
-        }
+        changes.accounts.numbers().for_each(|number| self.written.insert(number));
         self.state.write(changes, None, body.transfers.len());
         trace.logged
     }
 
     /// The state, if it is the one that the committed `header` names. Genesis has none.
     pub fn finish(self, header: Option<&Header>) -> Result<State, Mismatch> {
-        let Self { mut state, verdict, is_written, has_tree } = self;
+        let Self { mut state, verdict, written, has_tree } = self;
         verdict?;
         let root = header.map_or_else(|| state.root(), |header| header.state);
         if has_tree {
-            let written = (0..).zip(is_written).filter_map(|(number, is)| is.then_some(number));
-            state.accounts.repair(&written.collect::<Vec<_>>());
+            state.accounts.repair(&Vec::from_iter(written.iter()));
         } else {
             state.accounts.hash_whole_tree();
         }

@@ -1,12 +1,10 @@
 //! The gate: every check of a transfer against the state before its block, except of its signatures.
 
-use std::borrow::Cow;
-
 use keyturn_chain::control::{Grant, GrantPath, Holder};
 use keyturn_chain::{Action, LogKey, Order, Place, Transfer};
 use keyturn_crypto::{Owner, ProtocolVersion, Rule, SignatureError};
 
-use crate::accounts::{AccountKeys, View};
+use crate::accounts::{AccountKeys, KeysView, View};
 use crate::clear::Cleared;
 use crate::parallel::{self, ITEMS_A_JOB};
 use crate::rules::Rules;
@@ -92,7 +90,7 @@ impl State {
         let members: usize = offers.iter().map(|(it, _)| it.order.member_count()).sum();
         let job_len = (SHARED_FROM * offers.len()).div_ceil(members.max(1));
         parallel::flat_map(offers, job_len, |some| {
-            self.gate_some(Form::Signed, some, |keys| keys.into_owned())
+            self.gate_some(Form::Signed, some, |keys| keys.to_keys())
         })
     }
 
@@ -101,7 +99,7 @@ impl State {
         &self,
         form: Form<'_>,
         offers: &[Offer<'_>],
-        keep: impl Fn(Cow<'_, AccountKeys>) -> K,
+        keep: impl Fn(KeysView<'_>) -> K,
     ) -> Vec<Gated<K>> {
         let rules = Rules::of(self);
         // A body lists the members of a bulk one by one.
@@ -123,18 +121,21 @@ impl State {
             let log_room = rules.log_room(&account);
             for (transfer, _) in run {
                 let (order, position) = (&transfer.order, all.len() as u32);
-                let keys = self.signer((&rules, form), transfer, &account);
+                let claimed = self.signer((&rules, form), transfer, &account);
                 let mut dropped = Vec::new();
                 for (at, (_, created)) in (0..).zip(order.names()) {
                     if let Some((_, place)) = repeats.next_if(|it| it.0 == (position, at)) {
                         dropped.push((at, Admissibility::Repeat(place)));
-                    } else if keys.is_ok() {
+                    } else if claimed.is_ok() {
                         let sender = (&account.standing, log_room);
                         let checked = rules.check_member((order, at as usize), created, sender);
                         dropped.extend(checked.err().map(|it| (at, Admissibility::Refused(it))));
                     }
                 }
-                let sender = keys.map(|keys| Sender { number, keys: keep(keys), log_room });
+                let sender = claimed.map(|claimed| {
+                    let keys = keep(claimed.as_ref().map_or(account.keys, AccountKeys::view));
+                    Sender { number, keys, log_room }
+                });
                 let sender = sender.map_err(Admissibility::Refused);
                 let mut gated = Gated { number: Some(number), sender, members: Vec::new() };
                 gated.drop_members(dropped, order);
@@ -166,14 +167,14 @@ impl State {
         self.references.find_each(&open)
     }
 
-    /// The keys that must have signed a transfer of `account`.
+    /// The keys that must have signed a transfer of `account`, if they are not its own.
     #[inline]
-    fn signer<'a>(
+    fn signer(
         &self,
         (rules, form): (&Rules<'_>, Form<'_>),
         transfer: &Transfer,
-        account: &View<'a>,
-    ) -> Result<Cow<'a, AccountKeys>, Refusal> {
+        account: &View<'_>,
+    ) -> Result<Option<AccountKeys>, Refusal> {
         let (order, suite) = (&transfer.order, account.keys.suite());
         let open = self.height().next();
         let (last_valid, most) = (order.last_valid, open + order.life_blocks(self.window_blocks));
@@ -204,17 +205,18 @@ impl State {
         } else if order.after().is_some_and(|after| *after != account.sent().hash) {
             Err(Refusal::OutOfTurn)
         } else if let Action::Claim { keys, grant } = &order.action {
-            self.granted(rules, account, keys, grant).map(Cow::Owned).ok_or(Refusal::NotGranted)
+            self.granted(rules, account, keys, grant).map(Some).ok_or(Refusal::NotGranted)
         } else if rules.freezes(account) {
             Err(if account.standing.is_locked() { Refusal::Locked } else { Refusal::Frozen })
         } else if !suite.usable_in(rules.version) {
             // Only genesis can hold such keys, and only some binaries could check them.
             Err(Refusal::Signature(SignatureError::NoKeys))
         } else {
-            Ok(Cow::Borrowed(account.keys))
+            Ok(None)
         }?;
         // A verdict on signatures holds in every version, so their form is checked here.
-        if !rules.has(Rule::SignedDigests) && transfer.signatures.are_on_digest(keys.suite()) {
+        let suite = keys.as_ref().map_or(suite, AccountKeys::suite);
+        if !rules.has(Rule::SignedDigests) && transfer.signatures.are_on_digest(suite) {
             return Err(Refusal::NeedsVersion4);
         }
         Ok(keys)

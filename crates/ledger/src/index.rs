@@ -12,6 +12,9 @@ use crate::table::Table;
 const SHARDS: usize = 64;
 /// So few that their slots stay in the cache between being fetched and being changed.
 const LOOK_AHEAD: usize = 128;
+/// A new index takes so many keys at a time, which bounds the memory for sorting them. One of more keys
+/// starts with little spare room.
+const KEYS_A_ROUND: usize = if cfg!(test) { 1 << 16 } else { 1 << 24 };
 
 /// Maps keys to the numbers under which their owner keeps them, in 12 to 18 bytes a key.
 ///
@@ -36,37 +39,50 @@ fn shard(bits: u16) -> usize {
     (SHARDS as u64 * u * (4 * ONE - u) / (3 * ONE * ONE)) as usize
 }
 
+/// About how many of `count` keys each shard gets.
+fn shares(count: usize) -> [usize; SHARDS] {
+    // The inverse of the curve in `shard`.
+    let end = |shard: usize| 2.0 - (4.0 - 3.0 * shard as f64 / SHARDS as f64).sqrt();
+    std::array::from_fn(|shard| ((end(shard + 1) - end(shard)) * count as f64) as usize)
+}
+
 impl Index {
-    /// Indexes about `count` keys with their numbers, or gives the number of one that is `same` as an
+    /// Indexes `count` keys with their numbers, or gives the number of one that is `same` as an
     /// earlier one. They come in `runs`, which cores can share.
     pub fn new(
         runs: Vec<impl Iterator<Item = (impl Hash, u32)> + Send>,
         count: u32,
         same: impl Fn(u32, u32) -> bool + Sync,
     ) -> Result<Self, u32> {
-        let index = Self { hasher: DefaultHashBuilder::default(), shards: Vec::new() };
         let (count, each) = (count as usize, count as usize / runs.len().max(1));
-        let sorted = parallel::map_as_they_come(count, runs.into_iter(), |run| {
-            index.sort_by_shard(run, each)
-        });
-        let mut sorted = Vec::from_iter(sorted.into_iter().map(Vec::into_iter));
-        let lists =
-            (0..SHARDS).map(|_| Vec::from_iter(sorted.iter_mut().filter_map(Iterator::next)));
-        // Filled one at a time, a shard stays in the cache.
-        let shards = parallel::map_as_they_come(count, lists, |lists| {
-            let mut shard = Table::with_capacity(lists.iter().map(Vec::len).sum());
-            for some in lists.iter().flat_map(|list| list.chunks(LOOK_AHEAD)) {
-                some.iter().for_each(|&(fingerprint, _)| shard.warm(fingerprint));
-                for &(fingerprint, number) in some {
-                    if shard.find(fingerprint, |old| same(old, number)).is_some() {
-                        return Err(number);
+        // The spare room differs, or all shards would grow in one block.
+        let table = |(at, keys): (usize, usize)| match count > KEYS_A_ROUND {
+            true => Table::fitting(keys + keys * at / (16 * SHARDS)),
+            false => Table::with_capacity(keys),
+        };
+        let shards = shares(count).into_iter().enumerate().collect();
+        let shards = parallel::map_jobs(count, shards, table);
+        let mut index = Self { hasher: DefaultHashBuilder::default(), shards };
+        let mut runs = runs.into_iter();
+        while runs.len() > 0 {
+            let some = runs.by_ref().take(KEYS_A_ROUND.div_ceil(each.max(1))).collect();
+            let sorted = parallel::map_jobs(count, some, |run| index.sort_by_shard(run, each));
+            let shards = index.shards.iter_mut().enumerate().collect();
+            let filled = parallel::map_jobs(count, shards, |(at, shard): (usize, &mut Table)| {
+                for some in sorted.iter().flat_map(|lists| lists[at].chunks(LOOK_AHEAD)) {
+                    some.iter().for_each(|&(fingerprint, _)| shard.warm(fingerprint));
+                    for &(fingerprint, number) in some {
+                        if shard.find(fingerprint, |old| same(old, number)).is_some() {
+                            return Err(number);
+                        }
+                        shard.insert(fingerprint, number);
                     }
-                    shard.insert(fingerprint, number);
                 }
-            }
-            Ok(shard)
-        });
-        Ok(Self { shards: shards.into_iter().collect::<Result<_, _>>()?, ..index })
+                Ok(())
+            });
+            filled.into_iter().collect::<Result<(), _>>()?;
+        }
+        Ok(index)
     }
 
     /// The number of `key`. `holds_key` says whether a candidate really is that key's.
@@ -153,6 +169,20 @@ impl Index {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_large_index_finds_each_key_and_each_repeat_in_little_more_than_twelve_bytes_a_key() {
+        const COUNT: u32 = 10 * KEYS_A_ROUND as u32;
+        let index = |key: fn(u32) -> u32| {
+            let run = |first| (first..COUNT).take(5000).map(move |at| (key(at), at));
+            let runs = (0..COUNT).step_by(5000).map(run).collect();
+            Index::new(runs, COUNT, |one, other| key(one) == key(other))
+        };
+        assert_eq!(index(|at| at % (COUNT - 1)).err(), Some(COUNT - 1));
+        let index = index(|at| at).unwrap();
+        assert!((0..COUNT).all(|at| index.find(&at, |it| it == at) == Some(at)));
+        assert!(index.shards.iter().map(Table::bytes).sum::<usize>() < 13 * COUNT as usize);
+    }
 
     #[test]
     fn no_batch_of_new_keys_makes_many_shards_grow() {

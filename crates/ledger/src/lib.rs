@@ -59,7 +59,8 @@ pub use registers::SharedRegister;
 pub use replay::{Audited, Hashed, Mismatch, Unaudited};
 pub use rules::Capacity;
 pub use snapshot::{
-    Frozen, HeldRuns, Manifest, Rebuild, Remains, Restore, SnapshotError, StateSize, named_files,
+    Frozen, Generated, HeldRuns, Manifest, Rebuild, Remains, Restore, SnapshotError, StateSize,
+    named_files,
 };
 pub use state::State;
 pub use verify::verify_in;

@@ -71,6 +71,14 @@ pub fn map<T: Sync, U: Send>(items: &[T], map: impl Fn(&T) -> U + Sync + Send) -
     }
 }
 
+/// Adds `count` copies of `value` to `list`.
+pub fn fill<T: Clone + Send>(list: &mut Vec<T>, count: usize, value: T) {
+    match cores_for(count) {
+        1 => list.extend(std::iter::repeat_n(value, count)),
+        _ => list.par_extend(rayon::iter::repeat_n(value, count).with_min_len(ITEMS_A_JOB)),
+    }
+}
+
 /// Maps `jobs`, which together are about this many `items`, while this thread makes the later ones.
 pub fn map_as_they_come<T: Send, U: Send>(
     items: usize,

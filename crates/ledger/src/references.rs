@@ -1,6 +1,7 @@
 //! The references that are held, which make every payment happen at most once.
 
 use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,6 +16,7 @@ use crate::sieve::{self, Sieve};
 
 /// The most references in one run, and in one chunk of a snapshot.
 pub const MAX_RUN: usize = 32_768;
+const RUN: Domain = Domain::new("keyturn/1/run");
 
 /// Stands for the references of consecutive transfers of one block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -30,17 +32,34 @@ pub struct Run {
     pub held: Arc<[LogKey]>,
 }
 
+/// Encodes as these very bytes.
+struct Raw<'a>(&'a [u8]);
+
+impl BorshSerialize for Raw<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(self.0)
+    }
+}
+
 impl Run {
-    /// The runs of `lists`, if they are those that `digests` stand for.
-    pub fn checked(digests: &[RunDigest], lists: &[Vec<LogKey>]) -> Option<Vec<Self>> {
-        let runs = digests.iter().zip(lists).map(|(digest, held)| Self::new(digest.first, held));
-        let runs = Vec::from_iter(runs);
-        (lists.len() == digests.len() && runs.iter().map(|run| &run.digest).eq(digests))
-            .then_some(runs)
+    /// The runs that `digests` stand for, if `lists` is the encoding of their references.
+    pub fn checked(digests: &[RunDigest], lists: &[u8]) -> Option<Vec<Self>> {
+        let mut rest = lists.strip_prefix(&(digests.len() as u32).to_le_bytes())?;
+        let run = |&digest: &RunDigest| {
+            let bytes = (digest.count as usize).checked_mul(LogKey::BYTES)?;
+            rest = rest.strip_prefix(&digest.count.to_le_bytes())?;
+            let keys = rest.split_off(..bytes)?;
+            (Hash::of(RUN, &(digest.count, Raw(keys))) == digest.hash).then(|| Self {
+                digest,
+                held: keys.as_chunks().0.iter().map(LogKey::from_bytes).collect(),
+            })
+        };
+        let runs = digests.iter().map(run).collect();
+        if rest.is_empty() { runs } else { None }
     }
 
     pub fn new(first: Place, held: &[LogKey]) -> Self {
-        let hash = Hash::of_long(Domain::new("keyturn/1/run"), held);
+        let hash = Hash::of_long(RUN, held);
         Self { digest: RunDigest { first, count: held.len() as u32, hash }, held: held.into() }
     }
 }

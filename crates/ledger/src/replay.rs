@@ -150,7 +150,7 @@ impl State {
         let numbers = self.accounts.numbers(signed.iter().flatten().map(|it| &it.order.sender));
         let sender = |number| Sender {
             number,
-            keys: self.accounts.record(number).keys.clone(),
+            keys: self.accounts.record(number).keys.to_keys(),
             log_room: 0,
         };
         let senders = numbers.into_iter().map(|number| number.map(sender)).collect();

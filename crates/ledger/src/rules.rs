@@ -6,7 +6,7 @@ use keyturn_chain::{
 };
 use keyturn_crypto::{Owner, ProtocolVersion, Retired, Rule};
 
-use crate::accounts::{AccountKeys, STRETCH_ACCOUNTS, View};
+use crate::accounts::{AccountKeys, KeysView, STRETCH_ACCOUNTS, View};
 use crate::registers::Registers;
 use crate::{Batch, Refusal, State};
 
@@ -264,7 +264,7 @@ impl<'a> Rules<'a> {
     }
 
     #[inline]
-    fn status(&self, keys: &AccountKeys) -> AccountStatus {
+    fn status(&self, keys: KeysView<'_>) -> AccountStatus {
         match (self.statuses.retired.are_all_open(), self.statuses.classical) {
             (true, AccountStatus::Open) => AccountStatus::Open,
             (true, _) => self.statuses.of([keys.suite()]),
@@ -282,7 +282,7 @@ impl<'a> Rules<'a> {
     }
 
     pub fn is_open_to(&self, keys: &AccountKeys) -> bool {
-        self.status(keys) == AccountStatus::Open
+        self.status(keys.view()) == AccountStatus::Open
     }
 
     pub fn has_room_after(&self, accounts: u32) -> bool {
@@ -292,11 +292,12 @@ impl<'a> Rules<'a> {
 
     /// The post-quantum strength of the weakest holder of `keys`.
     pub fn strength(&self, keys: &AccountKeys) -> u8 {
-        keys.suites().map(|suite| suite.strength_without(self.retired)).min().unwrap_or(0)
+        keys.view().suites().map(|suite| suite.strength_without(self.retired)).min().unwrap_or(0)
     }
 
     pub fn allows_rekey(&self, old: &AccountKeys, new: &AccountKeys) -> bool {
         !self.has(Rule::AccountRatchet)
-            || (self.strength(new) >= self.strength(old) && self.status(new) <= self.status(old))
+            || (self.strength(new) >= self.strength(old)
+                && self.status(new.view()) <= self.status(old.view()))
     }
 }

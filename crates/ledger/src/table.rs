@@ -52,6 +52,12 @@ impl Table {
         Self { buckets: vec![Bucket::default(); buckets], len: 0 }
     }
 
+    /// With room for `keys` and a few more, in the least memory.
+    pub fn fitting(keys: usize) -> Self {
+        let buckets = 10 * (keys + keys / 32) / MOST_TENTHS + 1;
+        Self { buckets: vec![Bucket::default(); buckets], len: 0 }
+    }
+
     #[cfg(test)]
     pub fn bytes(&self) -> usize {
         size_of_val(&self.buckets[..])

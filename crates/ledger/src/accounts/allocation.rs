@@ -1,10 +1,9 @@
 //! The accounts of genesis.
 
-use keyturn_chain::merkle::Levels;
 use keyturn_chain::{AccountId, Allocation, Amount};
 use keyturn_crypto::{Domain, Hash, KeyError, Keys, ProtocolVersion};
 
-use super::{AccountKeys, Accounts, KeyWidths, Pages, Record, group_roots};
+use super::{AccountKeys, AccountTree, Accounts, KeyWidths, Pages, Record};
 use crate::parallel::{self, ITEMS_A_JOB};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -54,7 +53,7 @@ impl Accounts {
         let records: Pages = accounts.into_iter().map(record).collect::<Result<_, _>>()?;
         let mut widths = KeyWidths::default();
         (0..).zip(records.iter()).for_each(|(number, record)| widths.note(number, record.keys));
-        let tree = Levels::new(group_roots(widths.leaves(0, records.iter())));
+        let tree = AccountTree::over(&records, &widths);
         Self::new(records, tree, widths)
     }
 

@@ -8,7 +8,7 @@ use keyturn_chain::{Amount, AssetId};
 use keyturn_crypto::Suite;
 
 use super::long_keys::Mix;
-use super::{AccountKeys, View};
+use super::{KeysView, View};
 
 /// The most groups of several suites that are listed for one asset. Anyone can open thousands.
 const LISTED_MIXES: usize = 128;
@@ -114,8 +114,8 @@ impl Holdings {
 
     #[inline]
     fn sum_for(&mut self, record: View<'_>) -> &mut Holding {
-        match (record.standing.asset(), &record.keys) {
-            (AssetId::FIRST, AccountKeys::Ed25519(_)) => &mut self.inline,
+        match (record.standing.asset(), record.keys) {
+            (AssetId::FIRST, KeysView::Ed25519(_)) => &mut self.inline,
             (asset, keys) => {
                 let mix = keys.mix().as_deref().map(|suites| Arc::new(deciding(suites)));
                 self.others.entry((asset, keys.suite(), mix)).or_default()
@@ -134,8 +134,5 @@ fn deciding(suites: &BTreeSet<Suite>) -> BTreeSet<Suite> {
 
 #[inline]
 fn long_key_bytes(record: View<'_>) -> u64 {
-    match record.keys {
-        AccountKeys::Ed25519(_) => 0,
-        AccountKeys::Long { .. } => record.keys.width().into(),
-    }
+    record.keys.long().map_or(0, |long| long.width.into())
 }

@@ -104,6 +104,10 @@ pub(crate) struct Place {
     pub len: u32,
 }
 
+/// Neighbours mostly have their keys in one file, and this spares the cores of a load a lock for each.
+#[derive(Debug, Default)]
+pub(crate) struct LastFile(Option<Arc<KeyFile>>);
+
 /// The files that a node's snapshots name.
 #[derive(Debug, Default)]
 pub struct NamedFiles {
@@ -158,11 +162,23 @@ impl KeyStore {
     }
 
     /// The place that a snapshot names. It fails if the file is absent or too short.
-    pub(crate) fn place(&self, number: u32, offset: u32, len: u32) -> io::Result<Place> {
-        let (disk, files) = (&self.shelf.disk, &mut *lock(&self.files));
-        let file = match files.known.get(&number) {
-            Some(file) => file.clone(),
-            None => self.add(files, number, disk.length(number)?),
+    pub(crate) fn place(
+        &self,
+        (number, LastFile(last)): (u32, &mut LastFile),
+        offset: u32,
+        len: u32,
+    ) -> io::Result<Place> {
+        let disk = &self.shelf.disk;
+        let file = match last {
+            Some(file) if file.number == number => file.clone(),
+            _ => {
+                let files = &mut *lock(&self.files);
+                let file = match files.known.get(&number) {
+                    Some(file) => file.clone(),
+                    None => self.add(files, number, disk.length(number)?),
+                };
+                last.insert(file).clone()
+            }
         };
         let end = u64::from(offset) + u64::from(len);
         if file.is_lost.load(Relaxed) || end > file.bytes.load(Relaxed) {

@@ -7,9 +7,9 @@ use std::sync::{Arc, Mutex};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{decode, encode};
-use keyturn_crypto::{Hash, Owner, Suite};
+use keyturn_crypto::{Owner, Suite};
 
-use super::key_store::{KeyStore, Place, lock};
+use super::key_store::{KeyStore, LastFile, Place, lock};
 
 /// How the message of a panic begins whose cause is the disk, and no bug.
 const DISK_FAULT: &str = "the disk has failed to give an account's keys";
@@ -26,28 +26,28 @@ fn stop(error: io::Error) -> ! {
     )
 }
 
+/// Whoever holds them also has their fingerprint, which proves what the disk gives.
 #[derive(Debug)]
 pub struct LongKeys {
-    pub fingerprint: Hash,
     /// The bytes of all its keys together.
     pub width: u32,
+    /// The start of their fingerprint, which is enough to find damage.
+    mark: [u8; 4],
     pub mix: Mix,
-    stored: Stored,
+    /// `None` if no table of accounts has them, or that has no store.
+    place: Mutex<Option<Place>>,
+    /// Those with a place have it only if the memory had room.
+    copy: Option<Box<Owner>>,
 }
+
+// With its reference counts it must fit 64 bytes, or the allocator takes 80.
+const _: () = assert!(!cfg!(target_os = "linux") || size_of::<LongKeys>() <= 48);
 
 /// The suites of an account's holders, if they differ.
 pub type Mix = Option<Arc<BTreeSet<Suite>>>;
 
 fn mix_of(keys: &Owner) -> Mix {
     (keys.suites().min() != keys.suites().max()).then(|| Arc::new(keys.suites().collect()))
-}
-
-#[derive(Debug)]
-enum Stored {
-    /// No table of accounts has them, or that has no store.
-    Passing(Owner),
-    /// With a copy in memory, if that had room.
-    Filed(Mutex<Place>, Option<Box<Owner>>),
 }
 
 /// What a snapshot holds of long keys, beside their fingerprint.
@@ -60,25 +60,29 @@ pub(crate) struct KeyName {
     is_mixed: bool,
 }
 
-fn read(place: &Place, fingerprint: &Hash) -> io::Result<Owner> {
-    place.read(|bytes| decode(bytes).ok().filter(|it: &Owner| it.fingerprint() == *fingerprint))
+/// The keys at `place`, if their fingerprint starts with `proof`.
+fn read(place: &Place, proof: &[u8]) -> io::Result<Owner> {
+    place
+        .read(|bytes| decode(bytes).ok().filter(|it: &Owner| it.fingerprint().0.starts_with(proof)))
 }
 
-impl Stored {
-    fn filed(place: Place, keys: Option<Cow<'_, Owner>>) -> Self {
-        let copy = keys.filter(|_| place.take_memory()).map(|keys| Box::new(keys.into_owned()));
-        Self::Filed(place.into(), copy)
-    }
+fn mark_of(&[a, b, c, d, ..]: &[u8; 32]) -> [u8; 4] {
+    [a, b, c, d]
+}
+
+/// A copy of the `keys` at `place`, if the memory has room.
+fn copy_of(place: &Place, keys: Option<Cow<'_, Owner>>) -> Option<Box<Owner>> {
+    keys.filter(|_| place.take_memory()).map(|keys| Box::new(keys.into_owned()))
 }
 
 impl LongKeys {
-    pub(super) fn new(keys: &Owner) -> Self {
-        let width = keys.iter().map(|key| key.bytes.len() as u32).sum();
+    pub(super) fn new(keys: &Owner, fingerprint: &[u8; 32]) -> Self {
         Self {
-            fingerprint: keys.fingerprint(),
-            width,
+            width: keys.iter().map(|key| key.bytes.len() as u32).sum(),
+            mark: mark_of(fingerprint),
             mix: mix_of(keys),
-            stored: Stored::Passing(keys.clone()),
+            place: Mutex::default(),
+            copy: Some(Box::new(keys.clone())),
         }
     }
 
@@ -86,43 +90,41 @@ impl LongKeys {
     /// are checked when they are used.
     pub(crate) fn named(
         (store, reads): (&KeyStore, bool),
-        KeyName { file, offset, len, width, is_mixed }: KeyName,
-        fingerprint: Hash,
+        (KeyName { file, offset, len, width, is_mixed }, last): (KeyName, &mut LastFile),
+        fingerprint: &[u8; 32],
     ) -> io::Result<Self> {
         let blame = |_: &io::Error| store.note_failed(file);
-        let place = store.place(file, offset, len).inspect_err(blame)?;
-        let keys = (reads || is_mixed).then(|| read(&place, &fingerprint));
+        let place = store.place((file, last), offset, len).inspect_err(blame)?;
+        let keys = (reads || is_mixed).then(|| read(&place, fingerprint));
         let keys = keys.transpose().inspect_err(blame)?;
-        let mix = keys.as_ref().and_then(mix_of);
-        Ok(Self { fingerprint, width, mix, stored: Stored::filed(place, keys.map(Cow::Owned)) })
+        let (mix, copy) = (keys.as_ref().and_then(mix_of), copy_of(&place, keys.map(Cow::Owned)));
+        Ok(Self { width, mark: mark_of(fingerprint), mix, place: Some(place).into(), copy })
     }
 
     /// The same keys in a file of `store`, unless they are there already. If the disk fails they stay
     /// in memory, and [`KeyStore::sync_beyond`] then fails, as does any snapshot that has them.
     #[inline]
     pub(super) fn filed_in(&self, store: &KeyStore) -> Option<Self> {
-        let Stored::Passing(keys) = &self.stored else { return None };
+        let keys = self.copy.as_deref().filter(|_| lock(&self.place).is_none())?;
         let place =
             store.append(&encode(keys)).map_err(|error| store.note_unwritten(error)).ok()?;
-        Some(Self {
-            stored: Stored::filed(place, Some(Cow::Borrowed(keys))),
-            mix: self.mix.clone(),
-            ..*self
-        })
+        let copy = copy_of(&place, Some(Cow::Borrowed(keys)));
+        Some(Self { mix: self.mix.clone(), place: Some(place).into(), copy, ..*self })
     }
 
     /// Their name in a new snapshot. This moves them if their file is to go, and mends that if the
     /// memory has them, since nothing else would read it before the next start.
-    pub(crate) fn name(&self, store: &KeyStore) -> io::Result<KeyName> {
-        let Stored::Filed(place, copy) = &self.stored else {
+    pub(crate) fn name(&self, store: &KeyStore, fingerprint: &[u8; 32]) -> io::Result<KeyName> {
+        let Some(stays) = lock(&self.place).as_ref().map(|place| store.keeps(place)) else {
             return Err(store.require_written().expect_err("a table files its keys"));
         };
-        if !store.keeps(&lock(place)) {
-            let moved = store.append(&encode(&*self.try_load()?))?;
-            *lock(place) = moved;
+        if !stays {
+            let moved = store.append(&encode(&*self.try_load(fingerprint)?))?;
+            *lock(&self.place) = Some(moved);
         }
-        let place = lock(place);
-        copy.iter().try_for_each(|keys| place.mend(&encode(keys)))?;
+        let place = lock(&self.place);
+        let place = place.as_ref().expect("keys keep a place");
+        self.copy.iter().try_for_each(|keys| place.mend(&encode(keys)))?;
         Ok(KeyName {
             file: place.file(),
             offset: place.offset,
@@ -132,30 +134,36 @@ impl LongKeys {
         })
     }
 
+    /// Sets their file aside if they are damaged there, and not in memory.
+    pub(crate) fn check(&self) {
+        self.load_by(&self.mark).ok();
+    }
+
     /// A file that fails is set aside.
-    pub(crate) fn try_load(&self) -> io::Result<Cow<'_, Owner>> {
-        match &self.stored {
-            Stored::Passing(keys) => Ok(Cow::Borrowed(keys)),
-            Stored::Filed(_, Some(copy)) => Ok(Cow::Borrowed(copy)),
-            Stored::Filed(place, None) => {
-                let place = lock(place);
-                let keys = read(&place, &self.fingerprint).map(Cow::Owned);
-                keys.inspect_err(|error| place.set_file_aside(error))
-            }
-        }
+    pub(crate) fn try_load(&self, fingerprint: &[u8; 32]) -> io::Result<Cow<'_, Owner>> {
+        self.load_by(fingerprint)
     }
 
     /// # Panics
     /// If the disk does not return them.
-    pub(super) fn load(&self) -> Cow<'_, Owner> {
-        self.try_load().unwrap_or_else(|error| stop(error))
+    pub(super) fn load(&self, fingerprint: &[u8; 32]) -> Cow<'_, Owner> {
+        self.try_load(fingerprint).unwrap_or_else(|error| stop(error))
+    }
+
+    fn load_by(&self, proof: &[u8]) -> io::Result<Cow<'_, Owner>> {
+        if let Some(copy) = &self.copy {
+            return Ok(Cow::Borrowed(copy));
+        }
+        let place = lock(&self.place);
+        let place = place.as_ref().expect("keys with no place have a copy");
+        read(place, proof).map(Cow::Owned).inspect_err(|error| place.set_file_aside(error))
     }
 }
 
-impl Drop for Stored {
+impl Drop for LongKeys {
     fn drop(&mut self) {
-        if let Self::Filed(place, Some(_)) = self {
-            lock(place).give_memory_back();
+        if self.copy.is_some() {
+            lock(&self.place).iter().for_each(Place::give_memory_back);
         }
     }
 }

@@ -19,19 +19,20 @@ pub(crate) use allocation::allocation_root;
 pub use allocation::{AllocationError, allocation};
 pub use holdings::Holding;
 use holdings::Holdings;
+pub(crate) use key_store::LastFile;
 pub use key_store::{KeyDisk, KeySizes, KeyStore, NamedFiles};
-pub(crate) use keys::{AccountKeys, Loaded};
-use keyturn_chain::merkle::Levels;
+pub(crate) use keys::{AccountKeys, KeysView, Loaded};
 use keyturn_chain::{AccountId, Amount, AssetId, Tree};
 use keyturn_crypto::Hash;
 pub use long_keys::is_disk_fault;
 pub(crate) use long_keys::{KeyName, LongKeys};
+pub(crate) use page::Entry;
 pub(crate) use pages::Pages;
 pub(crate) use record::{Leaf, Record, View};
-pub(crate) use tree::{GROUP_ACCOUNTS, Patch, Subtree, group_roots};
-use tree::{Group, group_of};
+use tree::Group;
+pub(crate) use tree::{AccountTree, Patch, Subtree};
 pub(crate) use widths::{ACCOUNT_OVERHEAD_BYTES, KeyWidths, STRETCH_ACCOUNTS};
-pub(crate) use written::Written;
+pub(crate) use written::{Numbers, Written};
 
 use crate::index::Index;
 use crate::parallel;
@@ -48,7 +49,7 @@ const ACCOUNTS_A_RUN: usize = 1 << 17;
 #[derive(Debug, Clone)]
 pub(crate) struct Accounts {
     pub records: Pages,
-    pub tree: Levels,
+    pub tree: AccountTree,
     pub widths: KeyWidths,
     pub holdings: Holdings,
     pub written: Written,
@@ -76,14 +77,16 @@ impl Change {
 
 impl Accounts {
     /// Indexes and adds up `records`, over which `tree` and `widths` are.
-    pub fn new(records: Pages, tree: Levels, widths: KeyWidths) -> Result<Self, AllocationError> {
-        let id =
-            |number| records.get(number).map(|record| record.posting.account).unwrap_or_default();
+    pub fn new(
+        records: Pages,
+        tree: AccountTree,
+        widths: KeyWidths,
+    ) -> Result<Self, AllocationError> {
         let count = records.len();
         let runs = (0..count).step_by(ACCOUNTS_A_RUN).map(|at| (at..count).take(ACCOUNTS_A_RUN));
         let sums = parallel::map_as_they_come(count as usize, runs.clone(), |numbers| {
             let (mut holdings, mut supply) = (Holdings::default(), 0_u128);
-            for record in numbers.filter_map(|number| records.get(number)) {
+            for record in numbers.map(|number| records.at(number)) {
                 holdings.count_in(record);
                 if record.standing.asset() == AssetId::FIRST {
                     supply += u128::from(record.posting.balance.0);
@@ -93,9 +96,9 @@ impl Accounts {
         });
         let supply: u128 = sums.iter().map(|(_, supply)| supply).sum();
         let holdings = sums.into_iter().map(|it| it.0).fold(Holdings::default(), Holdings::join);
-        let keys = runs.map(|numbers| numbers.map(|at| (key(&id(at)), at))).collect();
-        let numbers = Index::new(keys, count, |one, other| id(one) == id(other));
-        let numbers = numbers.map_err(|number| AllocationError::Repeated(id(number)))?;
+        let keys = runs.map(|numbers| numbers.map(|at| (key(records.id(at)), at))).collect();
+        let numbers = Index::new(keys, count, |one, other| records.id(one) == records.id(other));
+        let numbers = numbers.map_err(|number| AllocationError::Repeated(*records.id(number)))?;
         u64::try_from(supply).map_err(|_| AllocationError::Supply)?;
         Ok(Self {
             records,
@@ -109,24 +112,25 @@ impl Accounts {
     }
 
     pub fn hash_whole_tree(&mut self) {
-        self.tree = tree::whole(&self.records, &self.widths);
+        self.tree = AccountTree::over(&self.records, &self.widths);
     }
 
     /// Brings the tree up to date with the accounts at `numbers`, which are in order.
     pub fn repair(&mut self, numbers: &[u32]) {
         let size = self.records.len();
-        let mut groups: Vec<_> = numbers.iter().map(|number| number / GROUP_ACCOUNTS).collect();
+        let mut groups: Vec<_> = numbers.iter().map(|&it| self.tree.grouping.group(it)).collect();
         groups.dedup();
         // The tree may be wrong elsewhere meanwhile: each node is last hashed after its children.
         for groups in groups.chunks(GROUPS_A_REPAIR) {
             let groups: Vec<_> = groups.iter().map(|&group| (group, &[][..])).collect();
             self.patch(&groups, size, &self.widths).apply(&mut self.tree);
         }
+        self.tree.trim(size);
     }
 
     #[inline]
     pub fn number(&self, id: &AccountId) -> Option<u32> {
-        self.numbers.find(&key(id), |number| self.record(number).posting.account == *id)
+        self.numbers.find(&key(id), |number| self.records.id(number) == id)
     }
 
     /// [`Self::number`] of each id. A look-up waits for memory three times over, and doing each
@@ -154,7 +158,7 @@ impl Accounts {
         let guesses = self.numbers.guesses(ids.clone().map(key));
         guesses.iter().flatten().for_each(|number| warm(*number));
         let confirm = |(id, guess): (&AccountId, Option<u32>)| match guess? {
-            number if self.record(number).posting.account == *id => Some(number),
+            number if self.records.id(number) == id => Some(number),
             _ => self.number(id),
         };
         ids.zip(guesses).map(confirm).collect()
@@ -183,7 +187,7 @@ impl Accounts {
     /// with no gap. So many more `stretches` then get short leaves.
     pub fn change(&self, records: Vec<(u32, Record)>, stretches: usize) -> Change {
         let mut widths = self.widths.clone();
-        records.iter().for_each(|(number, record)| widths.note(*number, &record.keys));
+        records.iter().for_each(|(number, record)| widths.note(*number, record.keys.view()));
         let converted = (0..stretches).flat_map(|_| self.with_long_keys(widths.convert_next()));
         Change { records, converted: converted.collect(), widths }
     }
@@ -191,10 +195,11 @@ impl Accounts {
     /// What a change does to the tree.
     pub fn hash(&self, Change { records, converted, widths }: &Change) -> Patch {
         let size = self.records.len().max(records.last().map_or(0, |(last, _)| last + 1));
-        let groups = records.chunk_by(|a, b| group_of(a) == group_of(b));
-        let mut groups: Vec<_> = groups.map(|new| (group_of(&new[0]), new)).collect();
+        let group = |number| self.tree.grouping.group(number);
+        let groups = records.chunk_by(|a, b| group(a.0) == group(b.0));
+        let mut groups: Vec<_> = groups.map(|new| (group(new[0].0), new)).collect();
         if !converted.is_empty() {
-            groups.extend(converted.iter().map(|number| (number / GROUP_ACCOUNTS, &[][..])));
+            groups.extend(converted.iter().map(|&number| (group(number), &[][..])));
             // The sort is stable, so a group that stays has its new records.
             groups.sort_by_key(|(group, _)| *group);
             groups.dedup_by_key(|(group, _)| *group);
@@ -205,7 +210,7 @@ impl Accounts {
     /// Those of `numbers` whose leaves a conversion changes.
     fn with_long_keys(&self, numbers: Range<u32>) -> impl Iterator<Item = u32> {
         let existing = numbers.start..numbers.end.min(self.records.len());
-        existing.filter(|&number| matches!(self.record(number).keys, AccountKeys::Long(..)))
+        existing.filter(|&number| self.record(number).keys.long().is_some())
     }
 
     fn patch(&self, groups: &[Group<'_>], size: u32, widths: &KeyWidths) -> Patch {
@@ -218,19 +223,20 @@ impl Accounts {
 
     /// The new roots of groups, when there are `count` accounts.
     fn group_roots(&self, groups: &[Group<'_>], count: u32, widths: &KeyWidths) -> Vec<Hash> {
-        let mut each = Vec::with_capacity(groups.len() * GROUP_ACCOUNTS as usize);
+        let grouping = self.tree.grouping;
+        let mut each = Vec::with_capacity(groups.len() * grouping.members(0, count).len());
         for &(group, changed) in groups {
             let new = |number| changed.iter().find(|it| it.0 == number).map(|(_, record)| record);
-            each.extend(tree::members(group, count).map(|number| (number, new(number))));
+            each.extend(grouping.members(group, count).map(|number| (number, new(number))));
         }
         self.warm(each.iter().filter(|(_, new)| new.is_none()).map(|(number, _)| *number));
-        tree::group_roots(each.iter().map(|&(number, new)| {
-            widths.leaf(number, new.map_or_else(|| self.record(number), Record::view))
+        grouping.roots(each.iter().map(|&(number, new)| {
+            widths.leaf(number, new.map_or_else(|| self.records.entry(number), Entry::Whole))
         }))
     }
 
     pub fn path(&self, number: u32) -> Vec<Hash> {
-        tree::path(&self.tree, &self.records, &self.widths, number)
+        self.tree.path(&self.records, &self.widths, number)
     }
 
     /// With no `patch`, it leaves the tree to [`Self::repair`].
@@ -245,14 +251,21 @@ impl Accounts {
                     .take(WRITTEN_AT_A_TIME)
                     .for_each(|(at, _)| records.warm_for_writing(*at));
                 for (at, mut record) in new.by_ref().take(WRITTEN_AT_A_TIME) {
-                    if let Some(filed) = record.keys.filed_in(key_store.as_deref()) {
+                    if let Some(filed) = record.keys.view().filed_in(key_store.as_deref()) {
                         record.keys = filed;
                     }
                     write(records, numbers, (holdings, written), at, record);
                 }
             }
         };
-        parallel::join(count, replace, || patch.into_iter().for_each(|it| it.apply(tree)));
+        let patch = || {
+            if let Some(patch) = patch {
+                let size = patch.tree().size;
+                patch.apply(tree);
+                tree.trim(size);
+            }
+        };
+        parallel::join(count, replace, patch);
         self.widths = widths;
     }
 }
@@ -266,7 +279,7 @@ fn write(
     new: Record,
 ) {
     let old = all.get(number);
-    written.note(number, old.is_none_or(|old| *old.keys != new.keys));
+    written.note(number, old.is_none_or(|old| old.keys != new.keys.view()));
     match old {
         Some(old) => holdings.count_out(old),
         None => numbers.insert(&key(&new.posting.account), number),

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use hashbrown::HashMap;
+use keyturn_chain::AccountId;
 
-use super::page::{PAGE_ACCOUNTS, Page};
-use super::{AccountKeys, KeyStore, Record, View};
+use super::page::{Entry, PAGE_ACCOUNTS, Page};
+use super::{AccountKeys, KeyStore, KeysView, Record, View};
 use crate::snapshot::{ListReader, SnapshotError, WithKeys};
 
 /// At most one record in this many is set aside. Beyond that, shared pages are copied.
@@ -32,11 +33,11 @@ impl Pages {
     /// Decodes each record straight into its page. [`Self::store_keys`] is left to the caller, who
     /// may first hash them.
     pub fn decode(mut list: ListReader<'_>) -> Result<Self, SnapshotError> {
-        let mut all = Self::default();
-        for number in 0..list.len {
-            all.set(number, list.next()?);
+        let (len, mut pages) = (list.len, Vec::new());
+        for first in (0..len as usize).step_by(PAGE_ACCOUNTS) {
+            pages.push(Page::decode(PAGE_ACCOUNTS.min(len as usize - first), &mut list)?);
         }
-        list.finish().map(|()| all)
+        list.finish().map(|()| Self { pages, len, ..Self::default() })
     }
 
     pub fn len(&self) -> u32 {
@@ -48,14 +49,36 @@ impl Pages {
         (number < self.len).then(|| self.at(number))
     }
 
+    /// [`Self::get`] of an account which exists.
     #[inline(always)]
-    fn at(&self, number: u32) -> View<'_> {
+    pub fn at(&self, number: u32) -> View<'_> {
+        self.entry(number).view()
+    }
+
+    #[inline(always)]
+    pub fn entry(&self, number: u32) -> Entry<'_> {
         let (page, slot) = place(number);
         let aside = if self.aside.is_empty() { None } else { self.find_aside(number) };
         match aside {
-            Some(record) => record.view(),
-            None => self.pages[page].get(slot),
+            Some(record) => Entry::Whole(record),
+            None => self.pages[page].entry(slot),
         }
+    }
+
+    /// That of an account which exists.
+    #[inline(always)]
+    pub fn id(&self, number: u32) -> &AccountId {
+        let (page, slot) = place(number);
+        let aside = if self.aside.is_empty() { None } else { self.find_aside(number) };
+        aside.map_or_else(|| self.pages[page].id(slot), |record| &record.posting.account)
+    }
+
+    /// The numbers of the accounts that have long keys, with those. It passes over whole pages.
+    pub fn long_keys(&self) -> impl Iterator<Item = (u32, KeysView<'_>)> {
+        let pages = (0..self.len).step_by(PAGE_ACCOUNTS).zip(&self.pages);
+        let pages = pages.filter(|(_, page)| !self.aside.is_empty() || page.has_long_keys());
+        let numbers = pages.flat_map(|(first, _)| (first..self.len).take(PAGE_ACCOUNTS));
+        numbers.map(|at| (at, self.at(at).keys)).filter(|(_, keys)| keys.long().is_some())
     }
 
     #[inline(never)]
@@ -74,7 +97,7 @@ impl Pages {
     #[inline]
     pub fn warm_id(&self, number: u32) {
         let (page, slot) = place(number);
-        let id = self.pages.get(page).map(|page| &page.get(slot).posting.account.0);
+        let id = self.pages.get(page).map(|page| &page.id(slot).0);
         std::hint::black_box(id.map(|id| id[0] ^ id[31]));
     }
 
@@ -83,6 +106,10 @@ impl Pages {
     pub fn warm_for_writing(&self, number: u32) {
         self.warm(number);
         std::hint::black_box(self.pages.get(place(number).0).map(Page::is_shared));
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        (0..self.len).map(|number| self.entry(number))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = View<'_>> {
@@ -142,14 +169,10 @@ impl Pages {
 
     /// Gives the long keys of decoded records their lasting place.
     pub fn store_keys(&mut self, store: Option<&KeyStore>) {
-        for number in 0..self.len {
-            let account = self.at(number);
-            if let Some(keys) = account.keys.filed_in(store) {
-                self.set(
-                    number,
-                    Record { posting: *account.posting, standing: account.standing, keys },
-                );
-            }
+        let filed = self.long_keys().filter_map(|(at, keys)| Some((at, keys.filed_in(store)?)));
+        for (number, keys) in Vec::from_iter(filed) {
+            let View { posting, standing, .. } = self.at(number);
+            self.set(number, Record { posting, standing, keys });
         }
     }
 
@@ -187,9 +210,7 @@ mod tests {
     use super::*;
 
     fn worth(balance: u32) -> Record {
-        let mut record = Record::vacant();
-        record.posting.balance = Amount(balance.into());
-        record
+        Record::new(AccountId::default(), AccountKeys::Ed25519([0; 32]), Amount(balance.into()))
     }
 
     #[test]

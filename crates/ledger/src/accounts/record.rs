@@ -4,8 +4,9 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Account, AccountId, Amount, Posting, Profile, Sent, ShortAccount, Standing};
+use keyturn_crypto::Hash;
 
-use super::AccountKeys;
+use super::{AccountKeys, Entry, KeysView};
 
 /// It encodes as an [`Account`] does.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -18,15 +19,15 @@ pub struct Record {
 /// An account as the table lends it, whatever the layout of its page.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct View<'a> {
-    pub posting: &'a Posting,
+    pub posting: Posting,
     pub standing: Standing,
-    pub keys: &'a AccountKeys,
+    pub keys: KeysView<'a>,
 }
 
 /// A record as the tree of accounts has it.
 #[derive(Debug, Clone, Copy)]
 pub struct Leaf<'a> {
-    pub record: View<'a>,
+    pub entry: Entry<'a>,
     /// Whether its stretch is converted, so that long keys stand there as their fingerprint.
     pub is_converted: bool,
 }
@@ -63,30 +64,25 @@ impl Record {
         profile
     }
 
-    /// Fills the unused end of a page.
-    pub fn vacant() -> Self {
-        Self::new(AccountId::default(), AccountKeys::Ed25519([0; 32]), Amount(0))
-    }
-
     #[inline]
     pub fn view(&self) -> View<'_> {
-        View { posting: &self.posting, standing: self.standing, keys: &self.keys }
+        View { posting: self.posting, standing: self.standing, keys: self.keys.view() }
     }
 }
 
 impl View<'_> {
     /// As [`Account::sent`].
     pub fn sent(&self) -> Sent {
-        self.standing.sent(self.posting)
+        self.standing.sent(&self.posting)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn to_record(self) -> Record {
-        Record { posting: *self.posting, standing: self.standing, keys: self.keys.clone() }
+        Record { posting: self.posting, standing: self.standing, keys: self.keys.to_keys() }
     }
 
     pub fn expand(&self) -> Account {
-        Account { posting: *self.posting, standing: self.standing, keys: self.keys.expand() }
+        Account { posting: self.posting, standing: self.standing, keys: self.keys.expand() }
     }
 }
 
@@ -98,7 +94,7 @@ impl BorshSerialize for Record {
 }
 
 impl BorshSerialize for View<'_> {
-    #[inline]
+    #[inline(always)]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.posting.serialize(writer)?;
         self.standing.serialize(writer)?;
@@ -118,13 +114,14 @@ impl BorshDeserialize for Record {
 impl BorshSerialize for Leaf<'_> {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        match self.record.keys {
-            AccountKeys::Long(suite, long) if self.is_converted => {
-                let View { posting, ref standing, .. } = self.record;
-                ShortAccount { posting, standing, suite: *suite, fingerprint: &long.fingerprint }
+        let record = self.entry.view();
+        match record.keys {
+            KeysView::Long(&suite, _, &fingerprint) if self.is_converted => {
+                let View { posting, standing, .. } = &record;
+                ShortAccount { posting, standing, suite, fingerprint: &Hash(fingerprint) }
                     .serialize(writer)
             }
-            _ => self.record.serialize(writer),
+            _ => record.serialize(writer),
         }
     }
 }

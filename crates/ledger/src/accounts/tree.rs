@@ -8,12 +8,13 @@ use std::ops::Range;
 use keyturn_chain::merkle::{self, Levels};
 use keyturn_crypto::Hash;
 
+use super::page::PAGE_ACCOUNTS;
 use super::{KeyWidths, Leaf, Pages, Record};
 use crate::parallel::{self, ITEMS_A_JOB};
 
-/// How many levels are not kept. Each one more saves half as much memory, and costs more hashing.
-const GROUP_HEIGHT: u32 = 1;
-pub const GROUP_ACCOUNTS: u32 = 1 << GROUP_HEIGHT;
+/// Beyond so many groups, which take 2 GiB, the tree drops its lowest level. That halves its memory, and
+/// a block hashes twice the leaves (journal/large-state.md).
+const MOST_GROUPS: u32 = if cfg!(test) { 64 } else { 1 << 25 };
 
 /// How many levels at the top are hashed in one go. The subtrees below them are separate jobs.
 const TOP_LEVELS: u32 = 6;
@@ -21,53 +22,153 @@ const TOP_LEVELS: u32 = 6;
 /// A group's index, and those of its records that are new and not yet in the array.
 pub type Group<'a> = (u32, &'a [(u32, Record)]);
 
-/// The root of each group, given the leaves of whole groups and perhaps then of the last one.
-pub fn group_roots<'a>(leaves: impl IntoIterator<Item = Leaf<'a>>) -> Vec<Hash> {
-    (0..GROUP_HEIGHT).fold(merkle::leaves(leaves), |level, _| merkle::parents(&level))
+/// How many accounts a group has: two to the power of this.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Grouping(u32);
+
+impl Grouping {
+    /// That for `count` accounts. No group is larger than a page, and so than a chunk.
+    pub fn of(count: u32) -> Self {
+        Self(
+            count.div_ceil(MOST_GROUPS).next_power_of_two().ilog2().clamp(1, PAGE_ACCOUNTS.ilog2()),
+        )
+    }
+
+    #[inline]
+    pub fn group(self, number: u32) -> u32 {
+        number >> self.0
+    }
+
+    /// How many groups `count` accounts make.
+    fn groups(self, count: u32) -> u32 {
+        count.div_ceil(1 << self.0)
+    }
+
+    /// Room for the roots of those.
+    pub fn room(self, count: u32) -> Vec<Hash> {
+        room_for(self.groups(count) as usize)
+    }
+
+    /// The numbers of the accounts in `group`, when there are `count` in all.
+    #[inline]
+    pub fn members(self, group: u32, count: u32) -> Range<u32> {
+        group << self.0..count.min((group + 1).saturating_mul(1 << self.0))
+    }
+
+    /// The root of each group, given the leaves of whole groups and perhaps then of the last one.
+    pub fn roots<'a>(self, leaves: impl IntoIterator<Item = Leaf<'a>>) -> Vec<Hash> {
+        (0..self.0).fold(merkle::leaves(leaves), |level, _| merkle::parents(&level))
+    }
 }
 
-pub fn group_of((number, _): &(u32, Record)) -> u32 {
-    number / GROUP_ACCOUNTS
+/// Room for a level of `len` nodes, and for more, or the next opening would copy them all.
+fn room_for(len: usize) -> Vec<Hash> {
+    Vec::with_capacity(len + len / 4)
 }
 
-/// The numbers of the accounts in `group`, when there are `count` in all.
-pub fn members(group: u32, count: u32) -> Range<u32> {
-    group * GROUP_ACCOUNTS..count.min((group + 1).saturating_mul(GROUP_ACCOUNTS))
-}
-
-/// The path from the account `number` to the root.
-pub fn path(tree: &Levels, records: &Pages, widths: &KeyWidths, number: u32) -> Vec<Hash> {
-    let group = number / GROUP_ACCOUNTS;
-    let leaf = |at| Some(widths.leaf(at, records.get(at)?));
-    let leaves = merkle::leaves(members(group, records.len()).filter_map(leaf));
-    let within = Levels::new(leaves).path((number % GROUP_ACCOUNTS) as usize);
-    [within, tree.path(group as usize)].concat()
-}
-
-/// The tree over all `records`. Cores share each level, and the first touch of its memory too.
-pub fn whole(records: &Pages, widths: &KeyWidths) -> Levels {
-    let level = |len: usize, hash: &(dyn Fn(Range<usize>) -> Vec<Hash> + Sync)| {
-        let mut level = parallel::map(&vec![(); len], |()| Hash::default());
-        let jobs = (0..).step_by(ITEMS_A_JOB).zip(level.chunks_mut(ITEMS_A_JOB)).collect();
-        parallel::for_each(len, jobs, |(first, some): (usize, &mut [Hash])| {
-            some.copy_from_slice(&hash(first..first + some.len()));
-        });
-        level
-    };
-    let groups = level(records.len().div_ceil(GROUP_ACCOUNTS) as usize, &|groups| {
-        let numbers = groups.flat_map(|group| members(group as u32, records.len()));
-        group_roots(numbers.filter_map(|at| Some(widths.leaf(at, records.get(at)?))))
+/// The `len` nodes that `hash` gives. Cores share them, and the first touch of their memory too.
+fn level(len: usize, hash: impl Fn(Range<usize>) -> Vec<Hash> + Sync + Send) -> Vec<Hash> {
+    let mut level = room_for(len);
+    parallel::fill(&mut level, len, Hash::default());
+    let jobs = (0..).step_by(ITEMS_A_JOB).zip(level.chunks_mut(ITEMS_A_JOB)).collect();
+    parallel::for_each(len, jobs, |(first, some): (usize, &mut [Hash])| {
+        some.copy_from_slice(&hash(first..first + some.len()));
     });
-    Levels::built_by(groups, |below| {
-        level(below.len().div_ceil(2), &|up| {
-            merkle::parents(&below[2 * up.start..below.len().min(2 * up.end)])
-        })
-    })
+    level
+}
+
+#[derive(Debug, Clone)]
+pub struct AccountTree {
+    pub grouping: Grouping,
+    /// From the roots of the groups up.
+    levels: Levels,
+}
+
+impl AccountTree {
+    /// One that has yet to [take](Self::take) the subtrees of its `count` accounts.
+    pub fn awaiting(count: u32) -> Self {
+        Self { grouping: Grouping::of(count), levels: Levels::new(Vec::new()) }
+    }
+
+    /// The tree over all `records`.
+    pub fn over(records: &Pages, widths: &KeyWidths) -> Self {
+        let (count, grouping) = (records.len(), Grouping::of(records.len()));
+        let roots = level(grouping.groups(count) as usize, |groups| {
+            let ends = [groups.start, groups.end - 1].map(|it| grouping.members(it as u32, count));
+            let numbers = ends[0].start..ends[1].end;
+            grouping.roots(numbers.map(|at| widths.leaf(at, records.entry(at))))
+        });
+        Self::above(grouping, roots)
+    }
+
+    /// The tree over the `roots` of all groups.
+    pub fn above(grouping: Grouping, roots: Vec<Hash>) -> Self {
+        let levels = Levels::built_by(roots, |below| {
+            level(below.len().div_ceil(2), |up| {
+                merkle::parents(&below[2 * up.start..below.len().min(2 * up.end)])
+            })
+        });
+        Self { grouping, levels }
+    }
+
+    pub fn root(&self) -> Hash {
+        self.levels.root()
+    }
+
+    /// The path from the account `number` to the root.
+    pub fn path(&self, records: &Pages, widths: &KeyWidths, number: u32) -> Vec<Hash> {
+        let group = self.grouping.group(number);
+        let members = self.grouping.members(group, records.len());
+        let place = (number - members.start) as usize;
+        let leaves = merkle::leaves(members.map(|at| widths.leaf(at, records.entry(at))));
+        [Levels::new(leaves).path(place), self.levels.path(group as usize)].concat()
+    }
+
+    /// Drops the levels that a tree over `count` accounts does not keep. Earlier patches no longer fit it.
+    pub fn trim(&mut self, count: u32) {
+        while self.grouping.0 < Grouping::of(count).0 {
+            self.levels.drop_leaves();
+            self.grouping.0 += 1;
+        }
+    }
+
+    /// A subtree's place in the lowest level that is kept, and the level of its root.
+    fn place(&self, Subtree { accounts, height }: &Subtree) -> (Range<usize>, usize) {
+        let (start, end) =
+            (self.grouping.group(accounts.start), self.grouping.groups(accounts.end));
+        (start as usize..end as usize, (height - self.grouping.0) as usize)
+    }
+
+    /// Takes the nodes of `subtree` from the `levels` over its groups. There are `count` accounts in all.
+    pub fn take(&mut self, subtree: &Subtree, levels: &Levels, count: u32) {
+        let ((groups, top), tree) = (self.place(subtree), &mut self.levels);
+        tree.resize(self.grouping.groups(count) as usize);
+        let own = groups.len().next_power_of_two().ilog2() as usize;
+        for level in 0..=own {
+            let nodes = levels.level(level);
+            tree.level_mut(level)[groups.start >> level..][..nodes.len()].copy_from_slice(nodes);
+        }
+        // The last one may be short, and then has its root at its top levels too.
+        tree.rehash(groups, own..top);
+    }
+
+    /// Hashes the nodes above the `subtrees` that it has taken.
+    pub fn join<'a>(&mut self, subtrees: impl Iterator<Item = &'a Subtree>) {
+        let lowest = subtrees.map(|it| self.place(it).1).min().unwrap_or(0);
+        self.levels.rehash(0..self.levels.size() as usize, lowest..usize::MAX);
+    }
+
+    pub fn root_of(&self, subtree: &Subtree) -> Hash {
+        let (groups, top) = self.place(subtree);
+        // A tree that is lower than the subtree is all of it.
+        self.levels.level(top).get(groups.start >> top).copied().unwrap_or_else(|| self.root())
+    }
 }
 
 /// The nodes that one block changes.
 #[derive(Debug, Clone)]
 pub struct Patch {
+    grouping: Grouping,
     size: u32,
     root: Hash,
     changes: Vec<Changed>,
@@ -110,12 +211,12 @@ impl Patch {
     /// Works out what `groups`, which are in order, do to `tree`, which then is over `size` accounts.
     /// `hash` gives the new roots of some groups.
     pub fn new(
-        tree: &Levels,
+        AccountTree { grouping, levels: tree }: &AccountTree,
         size: u32,
         groups: &[Group<'_>],
         hash: impl Fn(&[Group<'_>]) -> Vec<Hash> + Sync,
     ) -> Self {
-        let width = size.div_ceil(GROUP_ACCOUNTS);
+        let width = grouping.groups(size);
         let height = width.next_power_of_two().ilog2();
         let split = height.saturating_sub(TOP_LEVELS);
         let index = |group: &Group<'_>| group.0;
@@ -134,15 +235,16 @@ impl Patch {
         }
         changes.extend(top.climb(tree, width, height));
         let root = changes.last().and_then(|top| top.hashes.first().copied());
-        Self { size, root: root.unwrap_or_else(|| tree.root()), changes }
+        Self { grouping: *grouping, size, root: root.unwrap_or_else(|| tree.root()), changes }
     }
 
     pub fn tree(&self) -> keyturn_chain::Tree {
         keyturn_chain::Tree { size: self.size, root: self.root }
     }
 
-    pub fn apply(self, tree: &mut Levels) {
-        tree.resize(self.size.div_ceil(GROUP_ACCOUNTS) as usize);
+    pub fn apply(self, AccountTree { grouping, levels: tree }: &mut AccountTree) {
+        assert_eq!(self.grouping, *grouping, "a patch is for one tree");
+        tree.resize(grouping.groups(self.size) as usize);
         for Changed { level, indexes, hashes } in self.changes {
             let level = tree.level_mut(level as usize);
             indexes.into_iter().zip(hashes).for_each(|(index, hash)| level[index as usize] = hash);
@@ -157,33 +259,59 @@ pub struct Subtree {
     pub height: u32,
 }
 
-impl Subtree {
-    /// Its place in the lowest level that is kept.
-    pub fn groups(&self) -> Range<usize> {
-        let Range { start, end } = self.accounts;
-        (start / GROUP_ACCOUNTS) as usize..end.div_ceil(GROUP_ACCOUNTS) as usize
-    }
+#[cfg(test)]
+mod tests {
+    use keyturn_chain::{AccountId, Amount};
+    use rand::prelude::*;
 
-    /// The level of its root, among those that are kept.
-    pub fn level(&self) -> usize {
-        (self.height - GROUP_HEIGHT) as usize
-    }
+    use super::*;
+    use crate::accounts::{AccountKeys, Accounts};
 
-    /// Gives `tree` the nodes of this subtree, from the `levels` over its groups.
-    pub fn copy_into(&self, tree: &mut Levels, levels: &Levels) {
-        let groups = self.groups();
-        let own = groups.len().next_power_of_two().ilog2() as usize;
-        for level in 0..=own {
-            let nodes = levels.level(level);
-            tree.level_mut(level)[groups.start >> level..][..nodes.len()].copy_from_slice(nodes);
+    #[test]
+    fn roots_and_paths_are_those_of_the_whole_tree_as_it_grows_and_drops_levels() {
+        let mut rng = StdRng::seed_from_u64(0);
+        let (mut live, mut redone) = (Accounts::first([]).unwrap(), Accounts::first([]).unwrap());
+        let mut stale = std::collections::BTreeSet::new();
+        while live.records.len() < 40 * MOST_GROUPS {
+            let old = live.records.len();
+            let count = old + rng.random_range(1..60);
+            let numbers =
+                Vec::from_iter((0..count).filter(|at| *at >= old || rng.random_bool(0.1)));
+            let records = Vec::from_iter(numbers.iter().map(|&at| {
+                let id = AccountId(Hash::raw(&at.to_le_bytes()).0);
+                (at, Record::new(id, AccountKeys::Ed25519(id.0), Amount(count.into())))
+            }));
+            let change = live.change(records, 0);
+            let patch = live.hash(&change);
+            redone.apply(change.clone(), None);
+            live.apply(change, Some(patch));
+            stale.extend(numbers);
+
+            let Accounts { records, widths, .. } = &live;
+            let whole = Levels::new(merkle::leaves(widths.leaves(0, records.entries())));
+            let mut trees = vec![live.tree.clone(), AccountTree::over(records, widths)];
+            if rng.random_bool(0.3) {
+                redone.repair(&Vec::from_iter(std::mem::take(&mut stale)));
+                trees.push(redone.tree.clone());
+            }
+            let mut taken = AccountTree::awaiting(count);
+            let subtree =
+                |first: u32| Subtree { accounts: first..count.min(first + 32), height: 5 };
+            let subtrees = Vec::from_iter((0..count).step_by(32).map(subtree));
+            for subtree in &subtrees {
+                let leaves = subtree.accounts.clone().map(|at| widths.leaf(at, records.entry(at)));
+                let levels = Levels::new(taken.grouping.roots(leaves));
+                assert_eq!(levels.root(), live.tree.root_of(subtree));
+                taken.take(subtree, &levels, count);
+            }
+            taken.join(subtrees.iter());
+            for tree in trees.iter().chain([&taken]) {
+                assert_eq!((tree.root(), tree.grouping), (whole.root(), Grouping::of(count)));
+                for at in [0, rng.random_range(0..count), count - 1] {
+                    assert_eq!(tree.path(records, widths, at), whole.path(at as usize));
+                }
+            }
         }
-        // The last one may be short, and then has its root at its top levels too.
-        tree.rehash(groups, own..self.level());
-    }
-
-    pub fn root_in(&self, tree: &Levels) -> Hash {
-        let node = tree.level(self.level()).get(self.groups().start >> self.level());
-        // A tree that is lower than the subtree is all of it.
-        node.copied().unwrap_or_else(|| tree.root())
+        assert_eq!(live.tree.grouping, Grouping(5));
     }
 }

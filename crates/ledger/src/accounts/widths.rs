@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{Domain, Hash};
 
 use super::page::PAGE_ACCOUNTS;
-use super::{AccountKeys, Leaf, Subtree, View};
+use super::{Entry, KeysView, Leaf, Subtree};
 
 pub const STRETCH_ACCOUNTS: u32 = 8192;
 /// Sent records and the holders of joint accounts can make a chunk up to half as long again.
@@ -26,7 +26,7 @@ const CONVERTED: u32 = 1 << 31;
 pub struct KeyWidths(Vec<u32>);
 
 impl KeyWidths {
-    pub fn note(&mut self, number: u32, keys: &AccountKeys) {
+    pub fn note(&mut self, number: u32, keys: KeysView<'_>) {
         let stretch = (number / STRETCH_ACCOUNTS) as usize;
         self.0.resize(self.0.len().max(stretch + 1), 0);
         let item = &mut self.0[stretch];
@@ -44,16 +44,16 @@ impl KeyWidths {
 
     /// How the account `number` stands in the tree.
     #[inline]
-    pub fn leaf<'a>(&self, number: u32, record: View<'a>) -> Leaf<'a> {
+    pub fn leaf<'a>(&self, number: u32, entry: Entry<'a>) -> Leaf<'a> {
         let item = self.0.get((number / STRETCH_ACCOUNTS) as usize);
-        Leaf { record, is_converted: item.is_some_and(|item| item & CONVERTED != 0) }
+        Leaf { entry, is_converted: item.is_some_and(|item| item & CONVERTED != 0) }
     }
 
     /// [`Self::leaf`] of the accounts from the number `first` on.
     pub fn leaves<'a>(
         &self,
         first: u32,
-        records: impl IntoIterator<Item = View<'a>>,
+        records: impl IntoIterator<Item = Entry<'a>>,
     ) -> impl Iterator<Item = Leaf<'a>> {
         records.into_iter().zip(first..).map(|(record, number)| self.leaf(number, record))
     }
@@ -71,12 +71,18 @@ impl KeyWidths {
         Hash::of(Domain::new("keyturn/1/key-widths"), self)
     }
 
+    /// That of the chunks in the stretch of the account `number`.
+    pub fn chunk_height(&self, number: u32) -> u32 {
+        let width = self.0[(number / STRETCH_ACCOUNTS) as usize] & !CONVERTED;
+        let fitting = USUAL_CHUNK_BYTES / (width + ACCOUNT_OVERHEAD_BYTES);
+        fitting.clamp(PAGE_ACCOUNTS as u32, STRETCH_ACCOUNTS).ilog2()
+    }
+
     /// The chunks of a snapshot of `count` accounts. Those of one stretch are of one height.
     pub fn chunks(&self, count: u32) -> impl Iterator<Item = Subtree> + use<'_> {
-        let stretches = (0..count).step_by(STRETCH_ACCOUNTS as usize).zip(&self.0);
-        stretches.flat_map(move |(start, item)| {
-            let fitting = USUAL_CHUNK_BYTES / ((item & !CONVERTED) + ACCOUNT_OVERHEAD_BYTES);
-            let height = fitting.clamp(PAGE_ACCOUNTS as u32, STRETCH_ACCOUNTS).ilog2();
+        let stretches = (0..count).step_by(STRETCH_ACCOUNTS as usize).take(self.0.len());
+        stretches.flat_map(move |start| {
+            let height = self.chunk_height(start);
             let end = count.min(start.saturating_add(STRETCH_ACCOUNTS));
             let accounts = move |first: u32| first..end.min(first.saturating_add(1 << height));
             let chunk = move |first| Subtree { accounts: accounts(first), height };

@@ -18,6 +18,12 @@ impl Numbers {
     pub fn contains(&self, number: u32) -> bool {
         self.0.get(number as usize / 64).is_some_and(|word| word >> (number % 64) & 1 == 1)
     }
+
+    /// In order.
+    pub fn iter(&self) -> impl Iterator<Item = u32> {
+        let words = (0..).step_by(64).zip(&self.0).filter(|(_, word)| **word != 0);
+        words.flat_map(|(first, _)| first..first + 64).filter(|number| self.contains(*number))
+    }
 }
 
 #[derive(Debug, Clone, Default)]

@@ -10,7 +10,7 @@ use keyturn_crypto::Hash;
 use super::manifest::Point;
 use super::{Manifest, encode_list, encode_sized};
 use crate::State;
-use crate::accounts::{AccountKeys, KeyStore, Pages, View, Written};
+use crate::accounts::{KeyStore, Pages, View, Written};
 use crate::holds::Slots;
 use crate::references::{Run, RunDigest};
 use crate::registers::Registers;
@@ -69,12 +69,9 @@ impl State {
         self.accounts.key_store.as_ref().filter(|store| !store.fits_memory(bytes))?;
         let records = self.accounts.records.clone();
         Some(move || {
-            let all = Vec::from_iter(records.iter().filter_map(|record| match &record.keys {
-                AccountKeys::Long(_, long) => Some(long.clone()),
-                AccountKeys::Ed25519(_) => None,
-            }));
+            let all = Vec::from_iter(records.long_keys().filter_map(|it| it.1.long().cloned()));
             drop(records);
-            all.into_iter().for_each(|keys| drop(keys.try_load()));
+            all.into_iter().for_each(|keys| keys.check());
         })
     }
 
@@ -87,7 +84,7 @@ impl State {
             point: Point::of(self),
             accounts: count,
             key_widths: accounts.widths.clone(),
-            subtrees: chunks.map(|chunk| chunk.root_in(&accounts.tree)).collect(),
+            subtrees: chunks.map(|chunk| accounts.tree.root_of(&chunk)).collect(),
             released: self.references.span().released(),
             runs: self.references.runs().map(|run| run.digest).collect(),
             clock: self.clock.clone(),

@@ -10,15 +10,16 @@ use std::sync::Arc;
 use std::{io, iter};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Genesis, Header, Height, LogKey, Posting, Standing, decode, encode};
+use keyturn_chain::{Genesis, Header, Height, Posting, Standing, encode};
 
+use super::freeze::encode_runs;
 use super::restore::Decoded;
 use super::{
-    Frozen, KeySource, ListReader, Manifest, Restore, SnapshotError, WithKeys, encode_list,
-    encode_sized,
+    Frozen, HeldRuns, KeySource, ListReader, Manifest, Restore, SnapshotError, WithKeys,
+    encode_list,
 };
 use crate::accounts::{AccountKeys, KeyStore, Pages, Record, View, Written};
-use crate::references::Run;
+use crate::references::{Run, RunDigest};
 use crate::{Redo, parallel};
 
 pub(super) struct Logged {
@@ -54,23 +55,28 @@ impl WithKeys for Logged {
 impl Frozen {
     /// The increment over the snapshot of height `base`: the manifest, and a part for each chunk.
     /// The state must have [begun its increment](crate::State::begin_increment) there.
-    pub fn into_increment(self, base: Height) -> impl Iterator<Item = io::Result<Vec<u8>>> + Send {
+    /// The runs that its store has `held` are left empty.
+    pub fn into_increment(
+        self,
+        base: Height,
+        held: HeldRuns,
+    ) -> impl Iterator<Item = io::Result<Vec<u8>>> + Send {
         let Self { manifest, records, runs, holds, registers, written, key_store } = self;
         let chunks: Vec<_> = manifest.account_chunks().map(|chunk| chunk.accounts).collect();
         let lengths: Vec<_> = chunks.iter().map(|numbers| numbers.len() as u32).collect();
         let accounts =
             records.split(lengths.into_iter()).zip(chunks).map(move |(records, numbers)| {
-                let changed =
-                    numbers.zip(records.iter()).filter(|(at, _)| written.postings.contains(*at));
-                let log = |(number, View { posting, standing, keys }): (u32, View<'_>)| {
-                    let keys = written.keys.contains(number).then(|| keys.clone());
-                    Logged { number, posting: *posting, standing, keys }
+                let changed = numbers.clone().filter(|at| written.postings.contains(*at));
+                let log = |number| {
+                    let View { posting, standing, keys } = records.at(number - numbers.start);
+                    let keys = written.keys.contains(number).then(|| keys.to_keys());
+                    Logged { number, posting, standing, keys }
                 };
                 encode_list(changed.map(log), key_store.as_deref())
             });
         let references = manifest.run_chunks().into_iter().map(move |chunk| {
-            let newer = runs[chunk].iter().filter(|run| run.digest.first.height > base);
-            encode_sized(&newer.map(|run| &*run.held).collect::<Vec<_>>())
+            let old = runs[chunk.clone()].partition_point(|run| run.digest.first.height <= base);
+            encode_runs(&runs[chunk][old..], &held)
         });
         let keys = manifest.key_chunks().into_iter().map(|chunk| encode(&chunk.keys()));
         iter::once(Ok(encode(&manifest))).chain(accounts).chain(
@@ -90,11 +96,11 @@ pub struct Rebuild {
     base_height: Height,
     /// The base's chunks that are yet to be read, with how many accounts each has.
     account_chunks: VecDeque<(u32, usize)>,
-    /// The same, with the places in each of the runs that the state still holds.
-    run_chunks: VecDeque<(u32, Range<usize>)>,
+    /// The same, with the runs of each, and how many of those the state has released.
+    run_chunks: VecDeque<(u32, (Vec<RunDigest>, usize))>,
     /// What has been read of the base, and not used yet.
     records: Pages,
-    runs: VecDeque<Vec<LogKey>>,
+    runs: VecDeque<Run>,
     written: Written,
 }
 
@@ -102,7 +108,7 @@ pub struct Rebuild {
 enum Old {
     /// From this number on.
     Accounts(u32, Pages),
-    References(Vec<Vec<LogKey>>),
+    References(Vec<Run>),
     Nothing,
 }
 
@@ -117,12 +123,15 @@ impl Rebuild {
         let still_held = base.runs.iter().position(|run| Some(run) == own.runs.first());
         let released = still_held.unwrap_or(base.runs.len());
         let runs = (base.subtrees.len() as u32..).zip(base.run_chunks());
-        let held = |runs: Range<usize>| released.saturating_sub(runs.start)..runs.len();
+        let runs = runs.filter(|(_, runs)| runs.end > released);
+        let held = |runs: Range<usize>| {
+            (base.runs[runs.clone()].to_vec(), released.saturating_sub(runs.start))
+        };
         Ok(Self {
             restore: Restore::new(genesis, own, Some(header))?,
             base_height: base.height(),
             account_chunks: (0..).zip(base.account_chunks().map(|it| it.accounts.len())).collect(),
-            run_chunks: runs.map(|(at, it)| (at, held(it))).filter(|it| !it.1.is_empty()).collect(),
+            run_chunks: runs.map(|(at, it)| (at, held(it))).collect(),
             records: Pages::default(),
             runs: VecDeque::new(),
             written: Written::default(),
@@ -135,8 +144,8 @@ impl Rebuild {
     }
 
     /// As [`Restore::deferring_checks`].
-    pub fn deferring_checks(self) -> Self {
-        Self { restore: self.restore.deferring_checks(), ..self }
+    pub fn deferring_checks(self, redone: u64) -> Self {
+        Self { restore: self.restore.deferring_checks(redone), ..self }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -192,9 +201,10 @@ impl Rebuild {
         }
         let runs = slice.iter().filter_map(|&at| self.old_runs(at)).sum::<usize>();
         let lacking = runs.saturating_sub(self.runs.len());
-        let chunks = take_enough(&mut self.run_chunks, lacking, Range::len);
-        let decode_runs = |(at, held): (u32, Range<usize>)| {
-            Ok::<_, E>(decoded::<Vec<Vec<LogKey>>>(&read(at)?)?.into_iter().skip(held.start))
+        let chunks = take_enough(&mut self.run_chunks, lacking, |(all, gone)| all.len() - gone);
+        let decode_runs = |(at, (digests, released)): (u32, (Vec<RunDigest>, usize))| {
+            let runs = Run::checked(&digests, &read(at)?).ok_or(SnapshotError::Chunk(at))?;
+            Ok::<_, E>(runs.into_iter().skip(released))
         };
         for runs in parallel::map_as_they_come(items, chunks.into_iter(), decode_runs) {
             self.runs.extend(runs?);
@@ -227,10 +237,12 @@ impl Rebuild {
                 let records = overlay(records, first, log);
                 records.map(|it| self.restore.checked(index, it)).transpose()?
             }
-            Old::References(mut lists) => {
-                lists.extend(decoded::<Vec<_>>(&part)?);
+            Old::References(old) => {
                 let digests = self.restore.runs_of(index).unwrap_or_default();
-                Run::checked(digests, &lists).map(Decoded::References)
+                let (before, after) = digests.split_at(old.len());
+                let fits = old.iter().map(|run| &run.digest).eq(before);
+                let new = Run::checked(after, &part).filter(|_| fits);
+                new.map(|new| Decoded::References([old, new].concat()))
             }
             Old::Nothing => Some(Decoded::Other(part)),
         };
@@ -241,10 +253,6 @@ impl Rebuild {
     pub fn into_redo(self) -> Result<Redo, SnapshotError> {
         self.restore.into_redo_after(self.written)
     }
-}
-
-fn decoded<T: BorshDeserialize>(part: &[u8]) -> Result<T, SnapshotError> {
-    Ok(decode(part)?)
 }
 
 /// The first of `chunks`, until they have so many items.
@@ -272,7 +280,7 @@ fn log_in(part: &[u8], source: KeySource<'_>) -> Result<Vec<Logged>, SnapshotErr
 fn overlay(mut records: Pages, first: u32, log: Vec<Logged>) -> Option<Pages> {
     for Logged { number, posting, standing, keys } in log {
         let at = number.checked_sub(first).filter(|at| *at <= records.len())?;
-        let keys = keys.or_else(|| Some(records.get(at)?.keys.clone()))?;
+        let keys = keys.or_else(|| Some(records.get(at)?.keys.to_keys()))?;
         records.set(at, Record { posting, standing, keys });
     }
     Some(records)

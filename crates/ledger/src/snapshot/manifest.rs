@@ -13,7 +13,7 @@ use keyturn_crypto::{Hash, ProtocolVersion};
 use keyturn_governance::Governance;
 
 use super::SnapshotError;
-use crate::accounts::{KeyWidths, Record, STRETCH_ACCOUNTS, Subtree, allocation_root};
+use crate::accounts::{Entry, KeyWidths, Record, STRETCH_ACCOUNTS, Subtree, allocation_root};
 use crate::clock::Clock;
 use crate::holds::SlotChunks;
 use crate::references::{MAX_RUN, RunDigest, Span};
@@ -178,7 +178,7 @@ impl Manifest {
         let (subtree, root) = found.ok_or(SnapshotError::NoSuchChunk(index))?;
         let records: Vec<Record> = decode(chunk)?;
         let leaves = Vec::from_iter(
-            self.key_widths.leaves(subtree.accounts.start, records.iter().map(Record::view)),
+            self.key_widths.leaves(subtree.accounts.start, records.iter().map(Entry::Whole)),
         );
         let is_right = Tree::of(&leaves).root == *root;
         if is_right { Ok(()) } else { Err(SnapshotError::Chunk(index)) }

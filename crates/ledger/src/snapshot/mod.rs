@@ -1,6 +1,7 @@
 //! Snapshots: a manifest that a state root proves, and chunks that the manifest proves one by one.
 
 mod freeze;
+mod generated;
 mod increment;
 mod manifest;
 mod part;
@@ -9,6 +10,7 @@ mod transplant;
 
 use borsh::BorshSerialize;
 pub use freeze::{Frozen, HeldRuns, StateSize};
+pub use generated::Generated;
 pub use increment::Rebuild;
 use keyturn_chain::Rejection;
 pub use manifest::Manifest;

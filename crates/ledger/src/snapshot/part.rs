@@ -14,7 +14,9 @@ use keyturn_chain::{Format, Rejection, Standing, encode};
 use keyturn_crypto::{Hash, Suite};
 
 use super::SnapshotError;
-use crate::accounts::{ACCOUNT_OVERHEAD_BYTES, AccountKeys, KeyName, KeyStore, LongKeys, Record};
+use crate::accounts::{
+    ACCOUNT_OVERHEAD_BYTES, AccountKeys, KeyName, KeyStore, LastFile, LongKeys, Record,
+};
 
 /// No other part starts with this.
 const MARK: [u8; 8] = [0xff; 8];
@@ -54,13 +56,17 @@ impl KeyStore {
             return Ok(part);
         }
         let (records, mut names) = (Vec::<Record>::try_from_slice(list)?, names.iter().peekable());
-        let mut bytes = encode(&(records.len() as u32));
+        let (mut bytes, mut last_file) = (encode(&(records.len() as u32)), LastFile::default());
         for (item, Record { posting, standing, keys }) in (0..).zip(records) {
             (posting, standing).serialize(&mut bytes)?;
             match names.next_if(|named| named.item == item) {
-                Some(named) => LongKeys::named((self, false), named.name, fingerprint_in(&keys))?
-                    .try_load()?
-                    .serialize(&mut bytes)?,
+                Some(named) => LongKeys::named(
+                    (self, false),
+                    (named.name, &mut last_file),
+                    fingerprint_in(&keys),
+                )?
+                .try_load(fingerprint_in(&keys))?
+                .serialize(&mut bytes)?,
                 None => keys.serialize(&mut bytes)?,
             }
         }
@@ -68,8 +74,8 @@ impl KeyStore {
     }
 }
 
-fn fingerprint_in(stand_in: &AccountKeys) -> Hash {
-    Hash(*stand_in.identity().1)
+fn fingerprint_in(stand_in: &AccountKeys) -> &[u8; 32] {
+    stand_in.identity().1
 }
 
 /// A list that names its long keys if they are in a `store`, and otherwise holds them.
@@ -83,10 +89,11 @@ pub(super) fn encode_list<T: WithKeys>(
     list.extend(len.to_le_bytes());
     for mut item in items {
         if let Some((store, keys)) = store.zip(item.keys())
-            && let AccountKeys::Long(suite, long) = keys
+            && let AccountKeys::Long(suite, long, fingerprint) = keys
         {
-            names.push(Named { item: len as u16, suite: *suite, name: long.name(store)? });
-            *keys = AccountKeys::Ed25519(long.fingerprint.0);
+            let name = long.name(store, fingerprint)?;
+            names.push(Named { item: len as u16, suite: *suite, name });
+            *keys = AccountKeys::Ed25519(*fingerprint);
         }
         item.serialize(&mut list)?;
         len += 1;
@@ -102,6 +109,7 @@ pub(crate) struct ListReader<'a> {
     source: KeySource<'a>,
     names: Peekable<vec::IntoIter<Named>>,
     next_item: u32,
+    last_file: LastFile,
 }
 
 impl<'a> ListReader<'a> {
@@ -110,7 +118,8 @@ impl<'a> ListReader<'a> {
         let (names, mut rest) =
             source.map_or(Ok((Vec::new(), part)), |_| names_in(part)).map_err(malformed)?;
         let len = u32::deserialize(&mut rest).map_err(malformed)?;
-        Ok(Self { len, rest, source, names: names.into_iter().peekable(), next_item: 0 })
+        let (names, last_file) = (names.into_iter().peekable(), LastFile::default());
+        Ok(Self { len, rest, source, names, next_item: 0, last_file })
     }
 
     #[inline]
@@ -120,12 +129,22 @@ impl<'a> ListReader<'a> {
         if let (Some(Named { suite, name, .. }), Some(source), Some(keys)) =
             (named, self.source, item.keys())
         {
-            let long = LongKeys::named(source, name, fingerprint_in(keys));
+            let long = LongKeys::named(source, (name, &mut self.last_file), fingerprint_in(keys));
             let long = long.map_err(|it| SnapshotError::Keys(it.kind(), it.to_string()))?;
-            *keys = AccountKeys::Long(suite, Arc::new(long));
+            *keys = AccountKeys::Long(suite, Arc::new(long), *fingerprint_in(keys));
         }
         self.next_item += 1;
         Ok(item)
+    }
+
+    /// Has `read` take the next item from the start of some bytes and give the rest, unless that item
+    /// has named keys. Says whether it did.
+    #[inline(always)]
+    pub fn next_by(&mut self, read: impl FnOnce(&'a [u8]) -> Option<&'a [u8]>) -> bool {
+        let is_named = self.names.peek().is_some_and(|it| u32::from(it.item) == self.next_item);
+        let Some(rest) = (!is_named).then(|| read(self.rest)).flatten() else { return false };
+        (self.rest, self.next_item) = (rest, self.next_item + 1);
+        true
     }
 
     pub fn finish(self) -> Result<(), SnapshotError> {

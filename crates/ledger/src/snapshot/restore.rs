@@ -13,9 +13,7 @@ use keyturn_governance::{KeyChunk, UsedKeys};
 use super::freeze::encode_runs;
 use super::manifest::Point;
 use super::{HeldRuns, KeySource, ListReader, Manifest, SnapshotError, encode_list};
-use crate::accounts::{
-    Accounts, GROUP_ACCOUNTS, KeyStore, Pages, Subtree, View, Written, group_roots,
-};
+use crate::accounts::{AccountTree, Accounts, KeyStore, Pages, Subtree, View, Written};
 use crate::holds::{Holds, Page};
 use crate::references::{References, Run, RunDigest};
 use crate::{AllocationError, Redo, State, parallel};
@@ -29,16 +27,27 @@ const MOST_SLICES: usize = 256;
 pub struct Restore {
     genesis: Genesis,
     manifest: Manifest,
-    tree: Levels,
+    tree: AccountTree,
     accounts: Vec<(Subtree, Option<Pages>)>,
     references: Vec<(Range<usize>, Option<Vec<Run>>)>,
     keys: Vec<(KeyChunk, Option<UsedKeys>)>,
     holds: Vec<Option<Vec<Arc<Page>>>>,
     registers: Vec<Option<Vec<Row>>>,
-    checks_accounts: bool,
+    hashing: Hashing,
     key_store: Option<Arc<KeyStore>>,
     keys_fit_memory: bool,
     earlier: Option<Remains>,
+}
+
+/// When the accounts are hashed.
+#[derive(Debug)]
+enum Hashing {
+    /// Each chunk is checked as it comes, and goes into the tree.
+    Checking,
+    /// While the disk reads the next chunks, which come in order. With the roots of the groups so far.
+    Ahead(Vec<Hash>),
+    /// After a redo.
+    Last,
 }
 
 /// What a later state of the chain can use of one that is given up: its recent references.
@@ -53,8 +62,11 @@ impl From<State> for Remains {
 
 /// A chunk that any core has read and checked.
 pub(super) enum Decoded {
-    /// With the roots of its groups, unless checks are deferred.
-    Accounts(Pages, Option<Levels>),
+    Accounts(Pages),
+    /// With the roots of its groups.
+    HashedAccounts(Pages, Vec<Hash>),
+    /// With the tree over those.
+    CheckedAccounts(Pages, Levels),
     References(Vec<Run>),
     Other(Vec<u8>),
 }
@@ -67,7 +79,7 @@ impl Restore {
         header: Option<&Header>,
     ) -> Result<Self, SnapshotError> {
         manifest.check(genesis, header)?;
-        let tree = Levels::new(Vec::new());
+        let tree = AccountTree::awaiting(manifest.accounts);
         let accounts = manifest.account_chunks().map(|chunk| (chunk, None)).collect();
         let references = manifest.run_chunks().into_iter().map(|chunk| (chunk, None)).collect();
         let keys = manifest.key_chunks().into_iter().map(|chunk| (chunk, None)).collect();
@@ -80,7 +92,7 @@ impl Restore {
             accounts,
             references,
             keys,
-            checks_accounts: true,
+            hashing: Hashing::Checking,
             key_store: None,
             keys_fit_memory: true,
             earlier: None,
@@ -93,11 +105,19 @@ impl Restore {
         Self { keys_fit_memory: store.fits_memory(bytes), key_store: Some(store), ..self }
     }
 
-    /// Leaves the hashing of accounts to the end of [`Self::into_redo`]'s work, so that those which
-    /// later bodies change are hashed only once. A wrong chunk then fails there, and is not named.
-    /// If the memory has no room for all long keys, none is read until it is used.
-    pub fn deferring_checks(self) -> Self {
-        Self { checks_accounts: false, ..self }
+    /// Leaves the check of the accounts to the end of [`Self::into_redo`]'s work. A wrong chunk then fails
+    /// there, and is not named. If the memory has no room for all long keys, none is read until it is used.
+    ///
+    /// Later bodies may change about `redone` accounts. If the state has no more, it is hashed only then,
+    /// and so once.
+    pub fn deferring_checks(self, redone: u64) -> Self {
+        let count = self.manifest.accounts;
+        let ahead = || Hashing::Ahead(self.tree.grouping.room(count));
+        Self { hashing: if u64::from(count) > redone { ahead() } else { Hashing::Last }, ..self }
+    }
+
+    fn checks_accounts(&self) -> bool {
+        matches!(self.hashing, Hashing::Checking)
     }
 
     /// Fills each chunk whose references an `earlier` state has, and says which. That state need not be
@@ -199,7 +219,7 @@ impl Restore {
         if self.accounts_of(index).is_some() {
             self.checked(index, Pages::decode(ListReader::new(part, keys)?)?)
         } else if let Some(digests) = self.runs_of(index) {
-            let runs = Run::checked(digests, &decode::<Vec<_>>(part)?);
+            let runs = Run::checked(digests, part);
             runs.map(Decoded::References).ok_or(SnapshotError::Chunk(index))
         } else {
             Ok(Decoded::Other(part.to_vec()))
@@ -208,13 +228,17 @@ impl Restore {
 
     pub(super) fn keep(&mut self, index: u32, decoded: Decoded) -> Result<(), SnapshotError> {
         match decoded {
-            Decoded::Accounts(records, levels) => {
+            Decoded::Accounts(records) => self.accounts[index as usize].1 = Some(records),
+            Decoded::HashedAccounts(records, roots) => {
+                self.accounts[index as usize].1 = Some(records);
+                if let Hashing::Ahead(all) = &mut self.hashing {
+                    all.extend(roots);
+                }
+            }
+            Decoded::CheckedAccounts(records, levels) => {
                 let (subtree, kept) = &mut self.accounts[index as usize];
                 *kept = Some(records);
-                if let Some(levels) = levels {
-                    self.tree.resize(self.manifest.accounts.div_ceil(GROUP_ACCOUNTS) as usize);
-                    subtree.copy_into(&mut self.tree, &levels);
-                }
+                self.tree.take(subtree, &levels, self.manifest.accounts);
             }
             Decoded::References(runs) => {
                 self.references[index as usize - self.accounts.len()].1 = Some(runs);
@@ -227,18 +251,22 @@ impl Restore {
     /// `records` as the chunk of accounts with this index, with their long keys in their lasting place.
     pub(super) fn checked(&self, index: u32, mut records: Pages) -> Result<Decoded, SnapshotError> {
         let (Subtree { accounts, .. }, _) = &self.accounts[index as usize];
-        let is_whole = records.len() as usize == accounts.len();
-        let levels = (is_whole && self.checks_accounts).then(|| {
-            Levels::new(group_roots(
-                self.manifest.key_widths.leaves(accounts.start, records.iter()),
-            ))
-        });
-        let root = self.manifest.subtrees[index as usize];
-        if !is_whole || levels.as_ref().is_some_and(|it| it.root() != root) {
+        if records.len() as usize != accounts.len() {
+            return Err(SnapshotError::Chunk(index));
+        }
+        let leaves = self.manifest.key_widths.leaves(accounts.start, records.entries());
+        let roots =
+            (!matches!(self.hashing, Hashing::Last)).then(|| self.tree.grouping.roots(leaves));
+        let levels = roots.clone().filter(|_| self.checks_accounts()).map(Levels::new);
+        if levels.as_ref().is_some_and(|it| it.root() != self.manifest.subtrees[index as usize]) {
             return Err(SnapshotError::Chunk(index));
         }
         records.store_keys(self.key_store.as_deref());
-        Ok(Decoded::Accounts(records, levels))
+        Ok(match (levels, roots) {
+            (Some(levels), _) => Decoded::CheckedAccounts(records, levels),
+            (None, Some(roots)) => Decoded::HashedAccounts(records, roots),
+            (None, None) => Decoded::Accounts(records),
+        })
     }
 
     /// What a node stores for the `chunk` that it has just [added](Self::add).
@@ -252,7 +280,7 @@ impl Restore {
     }
 
     pub(super) fn key_source(&self) -> KeySource<'_> {
-        Some((self.key_store.as_deref()?, self.checks_accounts || self.keys_fit_memory))
+        Some((self.key_store.as_deref()?, self.checks_accounts() || self.keys_fit_memory))
     }
 
     fn add_from(&mut self, index: u32, chunk: &[u8], is_own: bool) -> Result<(), SnapshotError> {
@@ -283,7 +311,7 @@ impl Restore {
     /// # Panics
     /// If checks were [deferred](Self::deferring_checks).
     pub fn finish(self) -> Result<State, SnapshotError> {
-        assert!(self.checks_accounts, "only a redo can prove this state");
+        assert!(self.checks_accounts(), "only a redo can prove this state");
         self.assemble(Written::default())
     }
 
@@ -293,11 +321,12 @@ impl Restore {
 
     /// `written` is what has changed since the last full snapshot.
     pub(super) fn into_redo_after(self, written: Written) -> Result<Redo, SnapshotError> {
-        if self.checks_accounts {
+        if self.checks_accounts() {
             return self.assemble(written).map(Redo::new);
         }
         let summary = self.manifest.summary().ok_or(SnapshotError::Manifest)?;
-        Ok(Redo::unhashed(State { summary, ..self.assemble(written)? }))
+        let redo = if matches!(self.hashing, Hashing::Last) { Redo::unhashed } else { Redo::new };
+        Ok(redo(State { summary, ..self.assemble(written)? }))
     }
 
     fn assemble(self, written: Written) -> Result<State, SnapshotError> {
@@ -315,6 +344,7 @@ impl Restore {
             registers: rows,
             key_store,
             earlier,
+            hashing,
             ..
         } = self;
         let Manifest {
@@ -327,8 +357,11 @@ impl Restore {
         } = manifest;
         let mut keys = keys.into_iter().filter_map(|(_, part)| part);
         governance.used_keys = governance.used_keys.filled(&mut keys);
-        let lowest = accounts.iter().map(|(chunk, _)| chunk.level()).min().unwrap_or(0);
-        tree.rehash(0..tree.size() as usize, lowest..usize::MAX);
+        match hashing {
+            Hashing::Checking => tree.join(accounts.iter().map(|(chunk, _)| chunk)),
+            Hashing::Ahead(roots) => tree = AccountTree::above(tree.grouping, roots),
+            Hashing::Last => {}
+        }
         let mut records = Pages::default();
         accounts.into_iter().filter_map(|(_, part)| part).for_each(|part| records.append(part));
         let mut accounts = Accounts::new(records, tree, key_widths)?;

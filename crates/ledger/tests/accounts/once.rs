@@ -86,7 +86,9 @@ fn draw(bank: &Bank, rng: &mut StdRng) -> Transfer {
 
 /// The tip's state, from the snapshot at `height` and an increment.
 pub fn rebuild(bank: &Bank, height: Height, base: &[Vec<u8>]) -> State {
-    let parts = Vec::from_iter(bank.state.freeze().into_increment(height).map(Result::unwrap));
+    let parts = Vec::from_iter(
+        bank.state.freeze().into_increment(height, Default::default()).map(Result::unwrap),
+    );
     let (old, own) = (decode(&base[0]).unwrap(), decode(&parts[0]).unwrap());
     let mut rebuild = Rebuild::new(&bank.genesis, old, own, bank.tip().unwrap()).unwrap();
     let read = |of: &[Vec<u8>], chunk: u32| Ok::<_, SnapshotError>(of[1 + chunk as usize].clone());

@@ -89,11 +89,15 @@ fn a_tree_that_grows_by_more_than_one_patch_holds_is_repaired() {
 
 #[test]
 fn a_snapshot_whose_checks_are_deferred_gives_the_same_tree_or_fails_at_the_end() {
+    [0, u64::MAX].into_iter().for_each(defer_checks);
+}
+
+fn defer_checks(redone: u64) {
     let mut bank = Bank::new(4099);
     let first = bank.state.clone();
     let redo = |spoils: bool| {
         let restore = Restore::new(&bank.genesis, first.freeze().manifest(), None);
-        let mut restore = restore.unwrap().deferring_checks();
+        let mut restore = restore.unwrap().deferring_checks(redone);
         for (index, mut chunk) in (0..).zip(first.freeze().into_chunks()) {
             // The last byte of the last account's key.
             *chunk.last_mut().unwrap() ^= u8::from(spoils && index == 0);

@@ -88,7 +88,9 @@ fn snapshots_increments_and_redo_keep_the_records_across_the_activation() {
     let mut rebuild =
         Rebuild::new(&bank.genesis, manifest, own.manifest(), bank.tip().unwrap()).unwrap();
     let chunks = Vec::from_iter(base.into_chunks());
-    let parts = Vec::from_iter(own.into_increment(first.height()).skip(1).map(Result::unwrap));
+    let parts = Vec::from_iter(
+        own.into_increment(first.height(), Default::default()).skip(1).map(Result::unwrap),
+    );
     let read = |of: &[Vec<u8>], at: u32| Ok::<_, SnapshotError>(of[at as usize].clone());
     while !rebuild.is_complete() {
         rebuild.add_some(|at| read(&parts, at), |at| read(&chunks, at)).unwrap();

@@ -342,6 +342,7 @@ impl AppliedState {
         if self.snapshots.count(work, applied.state.size()) {
             self.snapshots.take(chain, &mut applied.state);
         }
+        self.snapshots.bound_redo(chain, &applied.state);
         self.snapshots.replace_if_lost(chain, &mut applied.state);
         Ok(work)
     }

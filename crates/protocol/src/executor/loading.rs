@@ -12,7 +12,7 @@ use keyturn_ledger::{Hashed, Rebuild, Redo, Remains, Restore, SnapshotError, Sta
 
 use super::applied_state::BlockLoad;
 use super::logging::LogTip;
-use super::snapshots::{self, SinceFull, Snapshots};
+use super::snapshots::{self, Snapshots, Tally};
 use super::{Chain, Failure, Stop};
 use crate::replica::FAR_BEHIND_BLOCKS;
 use keyturn_storage::{ChainWriter, Proofs};
@@ -65,7 +65,7 @@ impl Reach {
 enum Stage {
     Manifest,
     Chunks(Box<Restore>),
-    Increment(Box<Rebuild>, SinceFull),
+    Increment(Box<Rebuild>, Tally),
     StoredBodies(Box<Redo>),
     /// The chain is in use, so it has most likely gone on, but no peer has shown that yet.
     Headers(Box<Redo>),
@@ -196,47 +196,48 @@ impl Loading {
         let from = self.from;
         // A load that starts again checks each chunk, and so finds a wrong one.
         let defers_checks = matches!(self.reach, Reach::Missed(_));
-        let storage = &*chain.storage;
+        let (storage, redone) = (&*chain.storage, snapshots.most_redone());
         let part = |height, index| required(storage.load_snapshot_part(height, index), index);
         let own_part = |index| required(storage.load_increment_part(from, index), index);
         let keys = chain.storage.key_store();
         self.stage = match std::mem::replace(&mut self.stage, Stage::Manifest) {
             Stage::Manifest if self.is_increment => {
-                let since_full: SinceFull = decode(&own_part(0)?)?;
-                let base = decode(&part(since_full.base, 0)?)?;
+                let tally = Tally::from_part(&own_part(0)?)?;
+                let base = decode(&part(tally.base, 0)?)?;
                 let own = decode(&own_part(1)?)?;
                 let rebuild =
                     Rebuild::new(genesis, base, own, &chain.header(from)?)?.keeping_keys_in(keys);
-                let rebuild = if defers_checks { rebuild.deferring_checks() } else { rebuild };
-                Stage::Increment(rebuild.into(), since_full)
+                let rebuild =
+                    if defers_checks { rebuild.deferring_checks(redone) } else { rebuild };
+                Stage::Increment(rebuild.into(), tally)
             }
             Stage::Manifest => {
                 let (manifest, header) = (decode(&part(from, 0)?)?, chain.header_of_state(from)?);
                 let restore =
                     Restore::new(genesis, manifest, header.as_ref())?.keeping_keys_in(keys);
                 Stage::Chunks(
-                    if defers_checks { restore.deferring_checks() } else { restore }.into(),
+                    if defers_checks { restore.deferring_checks(redone) } else { restore }.into(),
                 )
             }
             Stage::Chunks(restore) if restore.is_complete() => {
                 let redo = restore.into_redo()?;
                 tracing::info!(height = from.0, "loaded a snapshot");
-                snapshots.resume(SinceFull::at(from));
+                snapshots.resume(Tally::at(from), redo.size());
                 return Ok(self.go_on(redo.into(), chain)?);
             }
             Stage::Chunks(mut restore) => {
                 restore.add_some_stored(|at| part(from, at + 1))?;
                 Stage::Chunks(restore)
             }
-            Stage::Increment(rebuild, since_full) if rebuild.is_complete() => {
+            Stage::Increment(rebuild, tally) if rebuild.is_complete() => {
                 let redo = rebuild.into_redo()?;
-                tracing::info!(height = from.0, base = since_full.base.0, "loaded a snapshot");
-                snapshots.resume(since_full);
+                tracing::info!(height = from.0, base = tally.base.0, "loaded a snapshot");
+                snapshots.resume(tally, redo.size());
                 return Ok(self.go_on(redo.into(), chain)?);
             }
-            Stage::Increment(mut rebuild, since_full) => {
-                rebuild.add_some(|at| own_part(at + 2), |at| part(since_full.base, at + 1))?;
-                Stage::Increment(rebuild, since_full)
+            Stage::Increment(mut rebuild, tally) => {
+                rebuild.add_some(|at| own_part(at + 2), |at| part(tally.base, at + 1))?;
+                Stage::Increment(rebuild, tally)
             }
             Stage::StoredBodies(redo) => return Ok(self.redo_stored(redo, chain, snapshots)?),
             Stage::Headers(redo) if self.has_missed(redo.height(), chain) => {

@@ -1,21 +1,21 @@
 //! When snapshots are taken, and how they are written.
 //!
 //! Their heights are a function of the chain, so every node can serve parts of the same one. Between
-//! two full snapshots of a large state, a node writes increments, which only its own starts read.
+//! two full snapshots of a large state, a node writes increments, which only its own starts read. Where
+//! those fall due too seldom for a quick start, it adds some at heights of its own.
 
 use std::sync::Arc;
 use std::{io, iter};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Body, Height, encode};
+use keyturn_chain::{Body, Height, Rejection, decode, encode};
 use keyturn_ledger::{Frozen, State, StateSize};
 
 use super::{Chain, Job};
 use keyturn_storage::SnapshotDraft;
 
-/// The cost of replaying a block and a control message, where a transfer's is 1.
+/// The cost of replaying a block, or a control message, where a transfer's is 1.
 pub(crate) const BLOCK_WORK: u64 = 50;
-const CONTROL_WORK: u64 = 50;
 /// A snapshot is due once there was a unit of work for this many bytes of state. So writing
 /// snapshots takes a fixed share of the time, whatever the state's size.
 const STATE_BYTES_A_WORK: u64 = 1000;
@@ -31,19 +31,43 @@ const CALM_BLOCKS: u64 = 400;
 const FULL_BYTES_A_WORK: u64 = 100;
 /// Or after this much work, which a wiped node executes in about 15 s.
 const MAX_WORK_AFTER_FULL: u64 = 3_000_000;
+/// A start is to redo about this many times the least work between two snapshots, at most.
+const REDONE_SHARES: u64 = 10;
 
-/// An increment's first part.
-#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct SinceFull {
+/// How far the next snapshots are. It is an increment's first part.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Tally {
     /// The height of the full snapshot that the state's changes are counted from.
     pub base: Height,
     /// Since a full one was last due. That was at `base`, unless this node had to leave it out.
-    work: u64,
+    work_since_full: u64,
+    since_due: SinceDue,
 }
 
-impl SinceFull {
+/// Since the last height at which any was due.
+#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct SinceDue {
+    work: u64,
+    blocks: u64,
+}
+
+impl Tally {
     pub fn at(base: Height) -> Self {
-        Self { base, work: 0 }
+        Self { base, work_since_full: 0, since_due: SinceDue::default() }
+    }
+
+    /// At a due height it has the form of release 0.4. That release passes over any other increment,
+    /// from which it would go on to snapshots that no peer has.
+    fn to_part(self) -> Vec<u8> {
+        let since_due = (self.since_due.blocks > 0).then(|| encode(&self.since_due));
+        [encode(&(self.base, self.work_since_full)), since_due.unwrap_or_default()].concat()
+    }
+
+    pub fn from_part(part: &[u8]) -> Result<Self, Rejection> {
+        let (first, rest) = part.split_at(part.len().min(size_of::<(Height, u64)>()));
+        let (base, work_since_full) = decode(first)?;
+        let since_due = if rest.is_empty() { SinceDue::default() } else { decode(rest)? };
+        Ok(Self { base, work_since_full, since_due })
     }
 }
 
@@ -51,19 +75,19 @@ type Parts = Box<dyn Iterator<Item = io::Result<Vec<u8>>> + Send>;
 
 enum Due {
     Full(Frozen),
-    Increment(Frozen, SinceFull),
+    Increment(Frozen, Tally),
 }
 
 pub(super) fn work(body: &Body) -> u64 {
-    BLOCK_WORK + body.transfers.len() as u64 + CONTROL_WORK * body.controls.len() as u64
+    BLOCK_WORK * (1 + body.controls.len() as u64) + body.transfers.len() as u64
 }
 
 pub(crate) struct Snapshots {
     pub least_work: u64,
-    /// Since the last height at which one was due.
-    work: u64,
-    blocks: u64,
-    since_full: SinceFull,
+    tally: Tally,
+    /// What a start would redo: the work since the last snapshot or increment, and the long keys at that.
+    unsaved_work: u64,
+    saved_key_bytes: u64,
     due: Option<(Height, Due)>,
     /// Every unfinished job holds a clone.
     writing: Arc<()>,
@@ -73,16 +97,20 @@ pub(crate) struct Snapshots {
 
 impl Snapshots {
     pub fn new(least_work: u64) -> Self {
-        let since_full = SinceFull::at(Height::GENESIS);
         Self {
             least_work,
-            work: 0,
-            blocks: 0,
-            since_full,
+            tally: Tally::at(Height::GENESIS),
+            unsaved_work: 0,
+            saved_key_bytes: 0,
             due: None,
             writing: Arc::default(),
             key_check: None,
         }
+    }
+
+    /// About the most work that a start redoes of its own blocks.
+    pub fn most_redone(&self) -> u64 {
+        REDONE_SHARES.saturating_mul(self.least_work)
     }
 
     pub fn is_writing(&self) -> bool {
@@ -91,19 +119,25 @@ impl Snapshots {
 
     /// Counts a block that led to a state of this `size`, and says whether a snapshot is due.
     pub(super) fn count(&mut self, work: u64, size: StateSize) -> bool {
-        (self.work, self.blocks) = (self.work + work, self.blocks + 1);
-        self.since_full.work += work;
+        self.tally.since_due.blocks += 1;
+        self.tally.since_due.work += work;
+        self.tally.work_since_full += work;
+        self.unsaved_work += work;
+        self.work_until_due(size) == 0
+    }
+
+    fn work_until_due(&self, size: StateSize) -> u64 {
         let share = (size.bytes - size.long_key_bytes) / STATE_BYTES_A_WORK;
-        let due_at = match self.blocks {
+        let due_at = match self.tally.since_due.blocks {
             ..BUSY_BLOCKS => BUSY_SHARES * share,
             BUSY_BLOCKS..CALM_BLOCKS => share,
             CALM_BLOCKS.. => share / 2,
         };
-        self.work >= due_at.max(self.least_work)
+        due_at.max(self.least_work).saturating_sub(self.tally.since_due.work)
     }
 
     fn is_full_due(&self, size: StateSize) -> bool {
-        self.since_full.work >= (size.bytes / FULL_BYTES_A_WORK).min(MAX_WORK_AFTER_FULL)
+        self.tally.work_since_full >= (size.bytes / FULL_BYTES_A_WORK).min(MAX_WORK_AFTER_FULL)
     }
 
     /// Leaves out the snapshot that [`Self::count`] found due if it is an increment, and says whether
@@ -111,7 +145,7 @@ impl Snapshots {
     pub(super) fn skip_if_increment(&mut self, size: StateSize) -> bool {
         let is_increment = !self.is_full_due(size);
         if is_increment {
-            self.resume(self.since_full);
+            self.tally.since_due = SinceDue::default();
         }
         is_increment
     }
@@ -121,26 +155,50 @@ impl Snapshots {
         if self.is_full_due(state.size()) {
             return self.take_full(chain, state);
         }
-        self.resume(self.since_full);
-        let has_base = chain.storage.snapshots().contains(&self.since_full.base);
+        self.tally.since_due = SinceDue::default();
+        self.take_increment(chain, state);
+    }
+
+    /// Takes an increment out of turn if a start would have much to redo, and no snapshot is due soon.
+    /// New long keys count by their bytes, since a redo hashes and files each (journal/large-state.md).
+    pub(super) fn bound_redo(&mut self, chain: &Chain, state: &State) {
+        let (size, most) = (state.size(), self.most_redone());
+        let keys = size.long_key_bytes.saturating_sub(self.saved_key_bytes) / FULL_BYTES_A_WORK;
+        if self.unsaved_work + keys >= most && self.work_until_due(size) + keys >= most {
+            self.take_increment(chain, state);
+        }
+    }
+
+    fn take_increment(&mut self, chain: &Chain, state: &State) {
+        let has_base = chain.storage.snapshots().contains(&self.tally.base);
         let is_held = chain.storage.increment() >= Some(state.height());
         if has_base && !is_held && self.is_idle() && !matches!(self.due, Some((_, Due::Full(_)))) {
-            self.due = Some((state.height(), Due::Increment(state.freeze(), self.since_full)));
+            self.due = Some((state.height(), Due::Increment(state.freeze(), self.tally)));
+            self.note_saved(state.size());
         }
     }
 
     /// Starts counting at `state`, and writes its full snapshot unless that is held. A frozen state
     /// grows as the live one changes, so a slow disk makes a node leave snapshots out.
     pub(super) fn take_full(&mut self, chain: &Chain, state: &mut State) {
-        self.resume(SinceFull { work: 0, ..self.since_full });
+        self.tally = Tally::at(self.tally.base);
         let is_held = chain.storage.snapshots().contains(&state.height());
         if !is_held && self.is_idle() {
             self.due = Some((state.height(), Due::Full(state.freeze())));
         }
         if is_held || self.is_idle() {
-            self.since_full.base = state.height();
-            state.begin_increment();
+            self.make_base(state);
         }
+    }
+
+    fn make_base(&mut self, state: &mut State) {
+        self.tally.base = state.height();
+        self.note_saved(state.size());
+        state.begin_increment();
+    }
+
+    fn note_saved(&mut self, size: StateSize) {
+        (self.unsaved_work, self.saved_key_bytes) = (0, size.long_key_bytes);
     }
 
     /// Takes a full snapshot out of turn if the disk no longer gives the state, since it has lost the last
@@ -154,22 +212,22 @@ impl Snapshots {
         let loadable = chain.storage.increment().unwrap_or_default().max(newest);
         // While it catches up, its highest run of bodies may lie above its state.
         let lacks_a_body = loadable.next() < bodies_from && bodies_from <= state.height();
-        if lacks_a_body || (newest < self.since_full.base && newest.next() < bodies_from) {
+        if lacks_a_body || (newest < self.tally.base && newest.next() < bodies_from) {
             self.due = Some((state.height(), Due::Full(state.freeze())));
-            self.since_full.base = state.height();
-            state.begin_increment();
+            self.make_base(state);
         }
     }
 
     /// Starts counting at a state that comes from elsewhere, and so shares no earlier base.
     pub(super) fn adopt(&mut self, chain: &Chain, state: &mut State) {
-        self.since_full.base = state.height();
+        self.tally.base = state.height();
         self.take_full(chain, state);
     }
 
     /// Goes on counting from a snapshot or an increment that is held.
-    pub(super) fn resume(&mut self, since_full: SinceFull) {
-        (self.work, self.blocks, self.since_full) = (0, 0, since_full);
+    pub(super) fn resume(&mut self, tally: Tally, size: StateSize) {
+        self.tally = tally;
+        self.note_saved(size);
     }
 
     pub(super) fn check_keys_later(&mut self, loaded: &State) {
@@ -196,10 +254,10 @@ impl Snapshots {
                 let parts = frozen.into_stored_parts(draft.held_runs());
                 (draft, Box::new(parts))
             }
-            Due::Increment(frozen, since_full) => {
-                let parts = iter::once(Ok(encode(&since_full)))
-                    .chain(frozen.into_increment(since_full.base));
-                (chain.storage.draft_increment(height)?, Box::new(parts))
+            Due::Increment(frozen, tally) => {
+                let draft = chain.storage.draft_increment(height)?;
+                let parts = frozen.into_increment(tally.base, draft.held_runs());
+                (draft, Box::new(iter::once(Ok(tally.to_part())).chain(parts)))
             }
         };
         Ok(Some(self.job(height, draft, parts)))

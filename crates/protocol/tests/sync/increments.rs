@@ -5,6 +5,7 @@ use std::sync::Arc;
 use keyturn_chain::{AccountId, Action, Amount, Height, Order, ValidatorId};
 use keyturn_crypto::{Scheme, Signer};
 use keyturn_ledger::{Batch, Bundle, State};
+use keyturn_protocol::executor::Settings;
 use keyturn_storage::{ChainReader, ChainWriter, MemoryChain};
 
 use crate::network::{Network, secret, settings};
@@ -58,6 +59,33 @@ fn a_node_starts_from_increments_and_keeps_to_the_heights_of_one_that_never_stop
     let fulls = network.node.disk.snapshots();
     assert!(increments.len() >= 4 && fulls.len() == 2, "{increments:?} {fulls:?}");
     assert!(increments[increments.len() - 1] > fulls[1] && node.disk.snapshots() == fulls);
+}
+
+#[test]
+fn increments_out_of_turn_bound_what_a_start_redoes_and_move_no_snapshot() {
+    let mut network = Network::with_idle_accounts(IDLE_ACCOUNTS);
+    // The state's size sets the heights of snapshots, and this only the work that a start may redo.
+    let eager = || Settings { snapshot_work: 100, ..settings() };
+    let mut node = Node::start(&network.genesis, network.node.disk.backup(), eager());
+    let saved = |disk: &MemoryChain| disk.snapshots().pop().max(disk.increment()).unwrap();
+    let mut out_of_turn = 0;
+    while network.height() < Height(540) {
+        open_an_account(&mut network);
+        let (at, source) = (network.height(), &network.node.disk);
+        node.link(source);
+        node.catch_up_with(source);
+        assert!(at.since(saved(&node.disk)) < 30 && node.disk.snapshots() == source.snapshots());
+        if saved(source) == at {
+            assert_eq!(saved(&node.disk), at);
+        } else if saved(&node.disk) == at {
+            out_of_turn += 1;
+            let bare = node.disk.backup();
+            bare.prune_bodies(at.next());
+            node = Node::start(&network.genesis, bare, eager());
+            assert_eq!(node.with_state(State::root), network.node.with_state(State::root));
+        }
+    }
+    assert!(out_of_turn >= 16 && node.disk.snapshots().len() == 2, "{out_of_turn}");
 }
 
 #[test]

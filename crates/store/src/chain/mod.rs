@@ -183,16 +183,16 @@ impl ChainStore {
             let keys = Keys { store: keys.clone(), files: key_files.clone() };
             Snapshots::open(Folder::new(data, network, kind), headers.tip(), Some(keys))
         };
-        let recent =
-            Recent::open(Folder::new(data, network, RECENT_REFERENCES), genesis.window_blocks);
+        let recent = Folder::new(data, network, RECENT_REFERENCES);
+        let recent = Arc::new(Recent::open(recent, genesis.window_blocks));
         let mut store = Self(Arc::new(Parts {
             epochs,
             window_blocks: genesis.window_blocks,
             signatures: SignaturePruner::open(data, network, epochs, &bodies)?,
             bodies,
             witnesses: WitnessNotes::new(data),
-            snapshots: snapshots(SNAPSHOTS)?.sharing(recent).into(),
-            increments: snapshots(INCREMENTS)?.into(),
+            snapshots: snapshots(SNAPSHOTS)?.sharing(recent.clone(), 0).into(),
+            increments: snapshots(INCREMENTS)?.sharing(recent, 1).into(),
             download: Download::open(Folder::new(data, network, DOWNLOAD))?.into(),
             key_files,
             keys,

@@ -35,8 +35,9 @@ const KEPT: usize = 2;
 /// This many older ones stay while they are being read. With no limit, a guest could fill the disk.
 const KEPT_WHILE_SERVED: usize = 2;
 const SERVED_FOR: Duration = Duration::from_secs(60);
-/// How far the disk works ahead of a load.
-const PARTS_AHEAD: u32 = 8;
+/// How far the disk works ahead of a load, and the freeing of the system's copies stays behind it.
+const PARTS_AHEAD: u32 = 64;
+const PARTS_BEHIND: u32 = 16;
 /// A part that goes around the cache costs a sync of its own, which a shorter one is not worth.
 const MIN_UNCACHED_BYTES: usize = 256 << 10;
 /// Is added to the key of a part that names keys, so that release 0.3 neither loads nor serves it.
@@ -74,8 +75,8 @@ pub(crate) struct Snapshots {
     keys: Option<Keys>,
     /// The files of keys that each names, as far as that has been read.
     key_files: Mutex<BTreeMap<u64, BTreeSet<u32>>>,
-    /// `None` where every part holds its own references.
-    recent: Option<Arc<Recent>>,
+    /// With the index of the part that is the manifest. `None` where every part holds its own references.
+    recent: Option<(Arc<Recent>, u32)>,
     /// Every unfinished one holds a clone.
     drafts: Arc<()>,
 }
@@ -99,8 +100,8 @@ impl Snapshots {
     }
 
     /// Has them keep long windows of references in `recent`.
-    pub fn sharing(self, recent: Recent) -> Self {
-        Self { recent: Some(recent.into()), ..self }
+    pub fn sharing(self, recent: Arc<Recent>, manifest_at: u32) -> Self {
+        Self { recent: Some((recent, manifest_at)), ..self }
     }
 
     pub fn folder(&self) -> PathBuf {
@@ -161,7 +162,7 @@ impl Snapshots {
             None if self.is_cut(height)? => {
                 Err(damaged(&self.files.folder.path(height.0), "its end is damaged"))
             }
-            place => place.map(|place| finish(self.with_references(place.value()?)?)).transpose(),
+            place => place.map(|place| finish(self.with_references(place.list()?)?)).transpose(),
         });
         if read.as_ref().is_err_and(is_damage) {
             self.set_aside(height)?;
@@ -170,12 +171,12 @@ impl Snapshots {
     }
 
     pub fn held_runs(&self) -> HeldRuns {
-        self.recent.as_ref().map(|recent| recent.held()).unwrap_or_default()
+        self.recent.as_ref().map(|(recent, _)| recent.held()).unwrap_or_default()
     }
 
     fn with_references(&self, part: Vec<u8>) -> io::Result<Vec<u8>> {
         match &self.recent {
-            Some(recent) => recent.expand(part),
+            Some((recent, _)) => recent.expand(part),
             None => Ok(part),
         }
     }
@@ -196,10 +197,17 @@ impl Snapshots {
             let older = self.heights().into_iter().filter(|&it| self.is_own(it) && it < height);
             older.for_each(|it| cache::evict_file(&self.files.folder.path(it.0)));
         }
-        self.place(height, index.saturating_add(PARTS_AHEAD))?.inspect(Place::read_ahead);
+        let ahead = if index == 0 { 1 } else { index.saturating_add(PARTS_AHEAD) };
+        for later in ahead..=index.saturating_add(PARTS_AHEAD) {
+            self.place(height, later)?.inspect(Place::read_ahead);
+        }
         self.note_use(height);
         let part = self.stored_part(height, index)?;
-        self.place(height, index)?.filter(|_| self.is_own(height)).inspect(Place::evict_up_to_here);
+        // Other cores may still be reading the last few.
+        if index.is_multiple_of(PARTS_BEHIND) && self.is_own(height) {
+            self.place(height, index.saturating_sub(PARTS_BEHIND))?
+                .inspect(Place::evict_up_to_here);
+        }
         Ok(part)
     }
 
@@ -303,7 +311,7 @@ impl Snapshots {
         tracing::warn!(path = %path.display(), "setting an unusable snapshot aside");
         crate::frame::count_damage();
         self.damaged.lock().insert(height.0);
-        self.recent.iter().for_each(|recent| recent.doubt_all());
+        self.recent.iter().for_each(|(recent, _)| recent.doubt_all());
         self.files.set_aside(height.0, &durable::damaged_name(&path))
     }
 
@@ -338,7 +346,7 @@ impl Snapshots {
             }
         }
         let oldest = self.oldest_kept().min(self.superseded_below());
-        self.recent.iter().for_each(|recent| recent.prune_for(oldest));
+        self.recent.iter().for_each(|(recent, _)| recent.prune_for(oldest));
         Ok(())
     }
 }

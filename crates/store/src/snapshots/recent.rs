@@ -1,7 +1,8 @@
 //! The recent references that snapshots share (journal/recent-references.md).
 //!
 //! Under load, a window of references is most of a snapshot, and two snapshots have nearly the same. So
-//! each run of them is written once, and a part that would hold runs has [`MARK`] and their digests.
+//! each run of them is written once, and a part of a snapshot or an increment that would hold runs has
+//! [`MARK`] and their digests.
 //! Every read gets the part as it would have been.
 
 use std::collections::BTreeMap;
@@ -112,6 +113,8 @@ impl Recent {
 #[derive(Debug)]
 pub(super) struct Sharing {
     recent: Arc<Recent>,
+    /// The index of the part that is the manifest.
+    manifest_at: u32,
     /// By the index of their part.
     runs: BTreeMap<u32, Vec<RunDigest>>,
     is_worth_it: bool,
@@ -119,17 +122,17 @@ pub(super) struct Sharing {
 }
 
 impl Sharing {
-    pub fn new(recent: Arc<Recent>) -> Self {
-        Self { recent, runs: BTreeMap::new(), is_worth_it: false, named: Vec::new() }
+    pub fn new((recent, manifest_at): (Arc<Recent>, u32)) -> Self {
+        Self { recent, manifest_at, runs: BTreeMap::new(), is_worth_it: false, named: Vec::new() }
     }
 
     /// What is stored in the place of a `part`, unless that is stored as it is.
     pub fn take(&mut self, index: u32, mut part: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        if index == 0
+        if index == self.manifest_at
             && let Ok(manifest) = decode::<Manifest>(part)
         {
             self.runs =
-                manifest.runs_by_part().map(|(index, runs)| (index, runs.to_vec())).collect();
+                manifest.runs_by_part().map(|(at, runs)| (index + at, runs.to_vec())).collect();
             let count: usize = self.runs.values().flatten().map(|run| run.count as usize).sum();
             // Up to version 6 a node may go back to release 0.4, which reads only whole snapshots.
             self.is_worth_it = manifest.version() > ProtocolVersion::V6
@@ -141,6 +144,8 @@ impl Sharing {
             part.split_off(..bytes).ok_or(io::ErrorKind::UnexpectedEof.into())
         });
         let lists = lists.collect::<io::Result<Vec<_>>>()?;
+        // An increment has only the runs after its base.
+        let runs = &runs[runs.len().saturating_sub(lists.len())..];
         if !self.is_worth_it && !lists.iter().any(|list| list.is_empty()) {
             return Ok(None);
         }
@@ -150,7 +155,7 @@ impl Sharing {
         for (run, list) in runs.iter().zip(lists).filter(|(_, list)| !list.is_empty()) {
             self.recent.put(run, list)?;
         }
-        self.named.extend(&runs);
+        self.named.extend(runs);
         Ok(Some(encode(&(MARK, runs))))
     }
 
@@ -176,7 +181,7 @@ mod tests {
     use keyturn_storage::SnapshotDraft;
 
     use super::*;
-    use crate::layout::{DOWNLOAD, RECENT_REFERENCES, SNAPSHOTS};
+    use crate::layout::{DOWNLOAD, INCREMENTS, RECENT_REFERENCES, SNAPSHOTS};
     use crate::snapshots::{Download, Snapshots};
 
     const WINDOW_BLOCKS: u64 = 100;
@@ -210,7 +215,10 @@ mod tests {
         let folder = |kind| Folder::new(data, Hash([7; 32]), kind);
         let recent =
             Recent { least_shared_bytes, ..Recent::open(folder(RECENT_REFERENCES), WINDOW_BLOCKS) };
-        Snapshots::open(folder(SNAPSHOTS), Height(300), None).unwrap().sharing(recent).into()
+        Snapshots::open(folder(SNAPSHOTS), Height(300), None)
+            .unwrap()
+            .sharing(recent.into(), 0)
+            .into()
     }
 
     fn write(snapshots: &Arc<Snapshots>, state: &State) {
@@ -255,6 +263,35 @@ mod tests {
         }
         assert!(bytes(data.path(), SNAPSHOTS) < window_bytes);
         assert_eq!(files(data.path(), RECENT_REFERENCES).len(), 3, "the heights from 128 on");
+    }
+
+    #[test]
+    fn increments_and_the_next_snapshot_write_each_run_once_between_them() {
+        let (data, states) = (tempfile::tempdir().unwrap(), states(ProtocolVersion::V7));
+        let beside = |snapshots: &Snapshots| {
+            let folder = Folder::new(data.path(), Hash([7; 32]), INCREMENTS);
+            let (recent, _) = snapshots.recent.clone().unwrap();
+            Arc::new(Snapshots::open(folder, Height(300), None).unwrap().sharing(recent, 1))
+        };
+        let snapshots = open(data.path(), 0);
+        write(&snapshots, &states[0]);
+        let (increments, before) = (beside(&snapshots), bytes(data.path(), RECENT_REFERENCES));
+        let parts = |state: &State, held| {
+            let parts = state.freeze().into_increment(states[0].height(), held);
+            Vec::from_iter([b"tally".to_vec()].into_iter().chain(parts.map(Result::unwrap)))
+        };
+        for state in &states[1..6] {
+            let mut draft = Box::new(increments.draft(state.height(), false).unwrap());
+            parts(state, draft.held_runs()).iter().for_each(|part| draft.append(part).unwrap());
+            draft.finish().unwrap();
+            let restarted = beside(&open(data.path(), 0));
+            let read = (0..).map_while(|at| restarted.load_part(state.height(), at).unwrap());
+            assert!(read.eq(parts(state, HeldRuns::new())));
+        }
+        let written = bytes(data.path(), RECENT_REFERENCES);
+        assert!((before + before * 2 / 5..before + before * 3 / 5).contains(&written));
+        write(&snapshots, &states[5]);
+        assert!(gives(&snapshots, &states[5]) && bytes(data.path(), RECENT_REFERENCES) == written);
     }
 
     #[test]
