@@ -6,6 +6,7 @@ mod background;
 mod capacity;
 mod gateway;
 mod homes;
+mod inflate;
 mod ledger;
 mod long_log;
 pub(crate) mod migration;
@@ -38,6 +39,8 @@ pub enum Command {
     Gateway(gateway::Args),
     /// Times each step of the ledger on Zipf traffic, with no network and no disk.
     Ledger(ledger::Args),
+    /// Gives a new test network millions of generated accounts, for scripts/bench-state.py.
+    Inflate(inflate::Args),
     /// Times look-ups, inserts and a restart of the index of references, with no page cache.
     References(references::Args),
     /// Compares the waits and restarts of nodes with an empty log of references and a long one.
@@ -65,6 +68,7 @@ impl Command {
             Self::Apart(command) => command.run(),
             Self::Capacity(args) => args.run(),
             Self::Gateway(args) => args.run(),
+            Self::Inflate(args) => args.run(),
             Self::Ledger(args) => args.run(),
             Self::References(args) => args.run(),
             Self::LongLog(args) => args.run(),
