@@ -50,6 +50,7 @@ impl Mesh {
             );
         }
         if let Some((before, now)) = change {
+            self.give_up_calls_to(id);
             self.reroute_renamed(id, before, now);
         }
         Ok(())

@@ -6,11 +6,10 @@ use std::net::SocketAddr;
 use keyturn_chain::Format;
 use keyturn_protocol::{Message, Peer};
 
-use super::dialer::TargetId;
 use super::fault::Fault;
 use super::frame::{Hello, Incoming, Signal};
 use super::heights::HeightNews;
-use super::identity::{End, Identity, Proof};
+use super::identity::{End, Identity, Proof, Side};
 use super::link::{Greeting, Link, LinkId, Session};
 use super::loading::Loaders;
 use super::process::{self, Instance};
@@ -227,14 +226,8 @@ impl Mesh {
         }
         let known_as = guest_number(&self.links, instance);
         let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
-        let mut called_there = Vec::new();
-        if let Some(target) = link.dialed.take() {
-            self.dialer.found(target, instance);
-        } else if let Some(validator) = identity.validator() {
-            let address = SocketAddr::new(link.remote.ip().to_canonical(), hello.port);
-            let is_linked = |it| guest_number(&self.links, it).is_some();
-            called_there = self.dialer.claimed(address, (validator, instance), is_linked);
-        }
+        let dialed = link.dialed.take();
+        dialed.into_iter().for_each(|target| self.dialer.found(target, instance));
         self.hellos += 1;
         let guest = known_as.unwrap_or(self.hellos);
         let session = self
@@ -250,14 +243,24 @@ impl Mesh {
         let peer = session.identity.validator().map_or(Peer::Guest(guest), Peer::Validator);
         session.clearance.judge_anew();
         self.links.get_mut(&id).ok_or(Fault::Closed)?.exchange_clearance(&self.credentials);
-        self.give_up_calls(&called_there);
+        self.give_up_calls_to(id);
         self.reroute_peer(peer);
         Ok(())
     }
 
-    /// Hangs up where `targets` have not answered yet. The far end has no use of such a link, so two
-    /// nodes that call each other at once cannot lose both.
-    fn give_up_calls(&mut self, targets: &[TargetId]) {
+    /// If a validator has dialled the link `id`, hangs up where its address has not answered yet. The far
+    /// end has no use of such a link, so two nodes that call each other at once cannot lose both.
+    pub(super) fn give_up_calls_to(&mut self, id: LinkId) {
+        let Some(link) = self.links.get(&id).filter(|it| it.side == Side::Acceptor) else { return };
+        let Some(session) = &link.session else { return };
+        let Some((validator, greeting)) = session.identity.validator().zip(session.greeting) else {
+            return;
+        };
+        let address = SocketAddr::new(link.remote.ip().to_canonical(), greeting.port);
+        let is_linked = |it| guest_number(&self.links, it).is_some();
+        let targets = self.dialer.claimed(address, (validator, session.instance), |it| {
+            it != session.instance && is_linked(it)
+        });
         let is_unanswered = |link: &Link| {
             link.session.is_none() && link.dialed.is_some_and(|it| targets.contains(&it))
         };

@@ -163,6 +163,11 @@ impl Dialer {
         self.take_answers();
         self.refresh_a_name(linked);
         let checked = self.next_check(linked);
+        // A node that loads leaves calls waiting, and would then answer one for each name of its address.
+        let is_calling =
+            |it: &&Target| it.origin == Origin::Configured && matches!(it.state, State::Greeting);
+        let calling = self.targets.values().filter(is_calling).map(|it| it.resolved.clone());
+        let calling = HashSet::<_>::from_iter(calling);
         for (&id, target) in &mut self.targets {
             let is_covered = target.is_covered(linked);
             target.linked_ticks =
@@ -175,6 +180,9 @@ impl Dialer {
                         (target.failures, *ticks_left) = (0, 0);
                     }
                 }
+                State::Waiting { .. }
+                    if target.origin != Origin::Configured
+                        && calling.contains(&target.resolved) => {}
                 State::Waiting { ticks_left } if *ticks_left == 0 || is_covered => {
                     if target.resolved.is_empty() {
                         target.look_up(id, &mut self.resolver, self.ticks);

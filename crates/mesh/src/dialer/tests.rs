@@ -87,3 +87,22 @@ fn one_dial_passes_over_the_addresses_of_a_name_that_are_silent_or_refuse() {
         assert_eq!((reached, dialer.targets[&id].failures), (Some(live), 0), "{resolved:?}");
     }
 }
+
+#[test]
+fn an_announced_address_is_not_dialled_while_a_call_to_its_listed_name_waits() {
+    let (mut dialer, poll) = (Dialer::new(true), mio::Poll::new().unwrap());
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    dialer.resolver = Resolver::new(|_| Vec::new());
+    let announced = (address.into(), Origin::Announced(ValidatorId(1)));
+    dialer.set_addresses([("v.test:1".parse().unwrap(), Origin::Configured), announced].into());
+    let (&id, listed) = dialer.targets.iter_mut().find(|it| it.1.is_name).unwrap();
+    (listed.resolved, listed.state) = (vec![address], State::Greeting);
+    let is_dialled = |dialer: &mut Dialer| {
+        (0..2 * LEARNED_DIAL_TICKS).for_each(|_| dialer.tick(poll.registry(), &Linked::default()));
+        dialer.targets.values().any(|it| !it.is_name && matches!(it.state, State::Connecting(_)))
+    };
+    assert!(!is_dialled(&mut dialer));
+    dialer.closed(id);
+    assert!(is_dialled(&mut dialer));
+}

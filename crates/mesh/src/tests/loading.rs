@@ -31,6 +31,25 @@ fn a_call_that_waits_for_a_load_is_given_up_for_the_loaders_own_and_never_answer
 }
 
 #[test]
+fn such_a_call_is_also_given_up_for_a_loader_that_has_missed_a_change_of_keys() {
+    let (running, loading) = (listener(), listener());
+    let addresses = [&running, &loading].map(|it| it.local_addr().unwrap());
+    let mut nodes = [
+        TestNode::new(genesis("test"), Some(0), running, &addresses[1..]),
+        TestNode::new(genesis("test"), Some(1), loading, &addresses[..1]),
+    ];
+    nodes[0].mesh.extend_schedule([committee(1, Suite::HYBRID)]);
+    nodes[1].mesh.begin_loading();
+    nodes[1].is_frozen = true;
+    run_until(&mut nodes, |nodes| is_calling(&nodes[0], 1));
+    nodes[1].is_frozen = false;
+    run_until(&mut nodes, |nodes| nodes.iter().all(|node| node.peers.len() == 1));
+    nodes[1].mesh.extend_schedule([committee(1, Suite::HYBRID)]);
+    run_until(&mut nodes, |nodes| nodes[0].peers == [validator(1)].into());
+    assert_eq!(nodes[0].mesh.links.len(), 1);
+}
+
+#[test]
 fn two_nodes_that_load_link_once_either_has_loaded() {
     let (first, second) = (listener(), listener());
     let addresses = [&first, &second].map(|it| it.local_addr().unwrap());
