@@ -201,10 +201,11 @@ fn only_a_peer_of_the_new_dialect_packs_bodies() {
 }
 
 #[test]
-fn far_peers_are_asked_only_if_near_ones_have_no_room() {
+fn far_peers_are_asked_only_if_near_ones_are_slow() {
     let (far, near) = ((Dialect::Five, 80, 20), (Dialect::Five, 2, 20));
     let sent = bytes_from(&[far, far, far, far, near, near, near]);
     assert!(sent[..4] == [0; 4] && !sent[4..].contains(&0), "{sent:?}");
+    assert_eq!(bytes_from(&[far, far, near])[..2], [0; 2]);
     // This near one alone would take over ten seconds.
     assert!(!bytes_from(&[far, far, (Dialect::Five, 2, 2000)]).contains(&0));
 }

@@ -26,7 +26,7 @@ const PEER_WINDOW: usize = 4;
 const MAX_WINDOW: usize = 32;
 const MIN_WINDOW: usize = 2;
 /// A far peer counts as slower by so many round trips, which a connection needs to reach its speed.
-/// So it is asked only when near ones have no room, and lines between regions are spared.
+/// So it is asked only when near ones are slow, and lines between regions are spared.
 const RAMP_TRIPS: u32 = 12;
 /// The delay that a kind of request is taken to have until one is answered.
 const FIRST_DELAY: Duration = Duration::from_millis(100);
@@ -283,7 +283,13 @@ impl Peers {
         let suitable = self.sources().filter(|&(peer, it)| among(peer) && it.suits(&ask, height));
         let last_resort = !suitable.clone().any(|(peer, _)| self.is_trusted(peer));
         let candidates = suitable.filter(|&(peer, _)| last_resort || self.is_trusted(peer));
-        let ranked = candidates.filter_map(|(peer, source)| self.rank(peer, source, &ask, is_bulk));
+        let ranked = candidates.map(|(peer, it)| (self.rank(peer, it, &ask, is_bulk), it.link));
+        let (full, open): (Vec<_>, Vec<_>) =
+            ranked.partition(|((.., pending, _, _, _), _)| is_bulk && *pending >= PEER_WINDOW);
+        // It is better to wait for a full peer that should finish before a far one has gained speed.
+        let soonest = full.iter().map(|((_, _, takes, ..), _)| *takes).min().unwrap_or(u128::MAX);
+        let is_near = |link: &Link| (RAMP_TRIPS * link.round_trip).as_nanos() <= soonest;
+        let ranked = open.into_iter().filter(|(_, link)| is_near(link)).map(|(rank, _)| rank);
         match ranked.min() {
             Some((free_at, .., peer)) if free_at <= self.now => {
                 self.send(peer, ask, false);
@@ -296,7 +302,7 @@ impl Peers {
     }
 
     /// When `peer` may be asked, and then how much it is preferred. Lower is better.
-    fn rank(&self, peer: Peer, source: &Source, ask: &Ask, is_bulk: bool) -> Option<Rank> {
+    fn rank(&self, peer: Peer, source: &Source, ask: &Ask, is_bulk: bool) -> Rank {
         let flights = self.flights.values().filter(|it| it.peer == peer && !is_aside(&it.ask));
         let pending = flights.clone().filter(|flight| flight.due_at.is_some()).count();
         let mut free_at = source.paused_until.max(self.now);
@@ -321,8 +327,7 @@ impl Peers {
             true => (wait + turn).as_nanos(),
             false => (wait + source.short_turn).as_nanos() / FIRST_DELAY.as_nanos(),
         };
-        let rank = (free_at, is_guest, takes, pending, source.asked_at, shuffled, peer);
-        (pending < PEER_WINDOW || !is_bulk).then_some(rank)
+        (free_at, is_guest, takes, pending, source.asked_at, shuffled, peer)
     }
 
     /// Asks a peer that was just banned.
