@@ -58,7 +58,14 @@ impl Party {
         let (id, dir) = (Wallet::open(dir)?.id, dir.to_owned());
         Ok(Some(Passholder::with_keys(Some(id), move || {
             let unsigned = |error| keyturn_client::Error::Unsigned(format!("{error:#}"));
-            open_wallet(&dir).map_err(unsigned)?.keyring()
+            open_wallet(&dir).map_err(unsigned)?.keyring().map_err(|error| match error {
+                keyturn_client::Error::MissingKey(_) => keyturn_client::Error::MissingKey(format!(
+                    "the network is closed, and {} has no keys that could sign a pass. Give `--as` \
+                     a holder's wallet, or a file from `pass new`",
+                    dir.display()
+                )),
+                error => error,
+            })
         })))
     }
 
