@@ -34,7 +34,7 @@ async def migrate(faults, *_):
     await faults.back_up(faults.net.nodes)
     await await_rejoin(faults.tap)
     steps = [changes.to_hybrid, changes.to_version_7, *scenario.CLOSING, changes.to_lattice]
-    for step in (*scenario.OPENINGS, *steps, closure.search_for_names):
+    for step in (*scenario.OPENINGS, *steps, changes.credit_transfers, closure.search_for_names):
         await scenario._play(faults, step)
 
 

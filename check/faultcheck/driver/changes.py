@@ -181,12 +181,15 @@ async def miss_the_window(f: Faults) -> None:
     """A laggard's old keys try to take its seat after the window. Then it returns by a grant."""
     [laggard] = f.pick(1)
     prompt, home = f.others([laggard]), f.net.home_options([laggard])
+    # A closed network gives it only headers once the window has ended, so it asks another node.
+    asked, progress = (prompt[0], "headers") if f.tap.passes else (laggard, "height")
+    home += ["--node", f.tap.urls[asked]] * (asked != laggard)
     async with f.noted("unkeyed", [laggard]):
         await register(f, prompt, "ml-dsa-87")
         change = ("--suite", "ml-dsa-65+ml-dsa-87", "--late-key-epochs", 1, "--min-ready", "0.67")
         closes = await activation(f, prompt[0], await propose(f, prompt, *change)) + EPOCH_BLOCKS
         await until(
-            lambda: f.tap.statuses[laggard].get("height", 0) >= closes,
+            lambda: f.tap.statuses[laggard].get(progress, 0) >= closes,
             REJOIN_LIMIT_S,
             "the window to close",
         )
@@ -201,7 +204,7 @@ async def miss_the_window(f: Faults) -> None:
         fingerprint = Keys.from_json(json.loads(new.read_text())["keys"]).fingerprint
         grants.write_text(f"holder,old_keys,new_keys\n{laggard},,{fingerprint.hex()}\n")
         await activation(
-            f, laggard, await propose(f, prompt, "--grant-keys", grants, "--min-ready", "0.67")
+            f, asked, await propose(f, prompt, "--grant-keys", grants, "--min-ready", "0.67")
         )
         await keyturn("key", "claim", *home, "--grant-keys", grants)
         await await_rejoin(f.tap)

@@ -59,8 +59,11 @@ async def treasury(f: Faults) -> None:
     rows = "".join(f"{receiver},{amount},row-{amount}\n" for amount in range(1, ROWS + 1))
     (folder / "rows.csv").write_text("to,amount,reference\n" + rows)
 
+    # A joint account has no keys of its own with which to read a closed network.
+    reading = ("--as", bob, *network)
+
     async def draft(name: str, *what: object) -> None:
-        await keyturn("payment", "draft", *what, "--from", board, "--out", folder / name, *network)
+        await keyturn("payment", "draft", *what, "--from", board, "--out", folder / name, *reading)
 
     async def sign(name: str, *holders: object) -> None:
         for holder in holders:
@@ -68,7 +71,7 @@ async def treasury(f: Faults) -> None:
             await keyturn("payment", "sign", *files, "--from", holder, *network)
 
     async def submit(name: str) -> dict[str, Any]:
-        return await attempt("payment", "submit", folder / name, *network)
+        return await attempt("payment", "submit", folder / name, *reading)
 
     single = ("--to", receiver, "--amount", 1, "--reference")
     await draft("rows", folder / "rows.csv")

@@ -93,5 +93,8 @@ def owner_returns(facts: Facts, tally: Tally) -> None:
                     facts.require_on_chain(answer["height"], from_hex(answer["hash"]))
                 else:
                     cause = answer.get("reason") or answer["error"]["code"]
-                    require(cause in REFUSALS[step], f"it failed for another cause: {answer}")
+                    is_shut_out = step == "thief's payment" and cause == "not_permitted"
+                    is_closed = facts.schedule.committee(facts.known.at(grant.sent)).access.closed
+                    is_right = cause in REFUSALS[step] or (is_shut_out and is_closed)
+                    require(is_right, f"it failed for another cause: {answer}")
     tally.applies = tally.cases > 0
