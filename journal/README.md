@@ -144,6 +144,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [where-the-time-goes](where-the-time-goes.md) | The main job and the national run at full size, beside their limits |
 | [timeline](timeline.md), [whole-machine](whole-machine.md) | Where a block's time goes, and a machine's |
 | [throughput](throughput.md), [capacity](capacity.md) | What real nodes carry, and how they take an overload |
+| [cheaper-payments](cheaper-payments.md) | Huge pages for a node, interleaved hashes, a shorter serial part, and what stands between a node and its aims for time and bytes |
 | [draft-to-vote](draft-to-vote.md) | What is hashed as a batch arrives, what waits for the verdict, and why a payment costs little less than in 0.4.1 |
 | [payment-cost](payment-cost.md) | What a payment costs a validator, and why it is hardly less than in 0.3 |
 | [block-limits](block-limits.md) | Why new networks have blocks of 64 MiB, and version 5 twice the outcomes |

@@ -46,4 +46,4 @@ The machine was very busy, so only the bytes can be trusted closely. They are al
 | This build | **2.05** | **11** |
 
 At 7,000 a second, which they hold, it was 2.07, against 2.11 and 2.31 in two runs of 0.4.1.
-With dated Ed25519 payments it was 2.2 against 2.4, and in bulks of 16 it was 2.4 for both. So the aim of 2.1 is missed for those. What else they write was not traced.
+With dated Ed25519 payments it was 2.2 against 2.4, and in bulks of 16 it was 2.4 for both. So the aim of 2.1 is missed for those. [The rest is snapshots](cheaper-payments.md#the-bytes).

@@ -77,7 +77,7 @@ These are of the same benchmark, on a busy EPYC with AVX-512, where runs differ 
 | Before entries were encoded in place | 9.7 | 6.4; 1.6 | 5.1 | 4.0 | 43.9 | 16.0 | 13.8 |
 
 - Deciding and sorting are on one thread, and are a quarter of the time on four.
-- **Huge pages** (`MIMALLOC_ALLOW_THP=1`) took 9 and 22% off execution, in two pairs of runs. They stay off until their memory has been measured under load.
+- **Huge pages** (`MIMALLOC_ALLOW_THP=1`) took 9 and 22% off execution, in two pairs of runs. [A node now has them](cheaper-payments.md).
 - In bulks of 16, SHA-256 and Ed25519 alone take over a quarter of 0.4.1's time, and no other function has 5%. So 0.6 would take other formats. A lattice payment is three fifths ML-DSA, and [no library keeps its matrix](external-mu.md).
 - A node writes 2.4 bytes for a byte of body in bulks of 16, and 2.7 for Ed25519 payments. Bodies, batches, the index and the guides come to 1.8 and 2.0. The rest is mostly snapshots, which are due by work.
 - The index and the guides each still read a replayed body back.
