@@ -77,6 +77,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [catching-up](catching-up.md), [serving-history](serving-history.md) | Bodies come packed and from near peers, and are hashed ahead of their turn |
 | [returning](returning.md) | Where a return's seconds go, and why a validator with no seat follows by sync |
 | [recent-references](recent-references.md) | Snapshots share the last window's references, which are written once |
+| [large-state](large-state.md) | The time and memory of a start with 100 million accounts |
 | [damage](damage.md), [idle-disk](idle-disk.md) | A start deletes nothing that a crash cannot explain, and an idle node tests its disk |
 | [archive](archive.md) | History lives in an object store, with indexes that prove absence |
 | [archive-reconciler](archive-reconciler.md) | An object's name fixes its bytes, and one reconciler with no I/O decides what to mend |

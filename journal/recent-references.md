@@ -1,7 +1,7 @@
 # Recent references are written once
 
 **Problem.** The state holds 20 bytes for each payment of the last window. At 100,000 payments a second that is 1.2 GB, and a snapshot is due every 36 s. So each wrote 330 bytes for each new payment,
-beside a body of 134, and all but 6% of them were in the snapshot before. These figures are calculated: no benchmark here has run long enough at that rate to fill a window.
+beside a body of 134, and all but 6% of them were in the snapshot before. Those figures are calculated.
 
 | Option | Why not, or why |
 |---|---|
@@ -18,9 +18,19 @@ That release cannot open a chain of version 7 anyway. So a network on version 6 
 **Only for a window of over 64 MiB,** which takes 5,600 payments a second. Two snapshots that share a run are lost to the same damaged byte, and a small network may have no peer to ask.
 A snapshot that is set aside makes the next one compare every run with its frame, which mends it.
 
-**The load.** One thread used to decode and hash all chunks of references, and to sort them for the index. All cores do that now. Its gain has not been measured.
+**A full window, measured.** `scripts/bench-state.py pay 1000000` gave one validator of f36c8013 100,000 payments a second for 630 s on version 7, which left 61 million references. Each figure is of one run on eight cores.
 
-**Left.** Snapshots are still spaced by the size with the references, so that all releases take them at the same heights. A start therefore redoes 18 s of its own bodies on average under such a load.
+| | |
+|---|---|
+| Written | A snapshot of 143 MB every 36 s, and 20 bytes a payment. That is 60 bytes a payment, where whole snapshots would be 380 |
+| A restart with a cold cache | It had its state after 2.9 s: 1.6 for the snapshot, and 1.2 for 2.3 million payments. Its peak was 3.85 GB |
+| A new follower (`follow`) | **123 s,** of which it waited 102 for the snapshot, since a guest got 13 MB/s. Checking and storing the parts took 8 s. 6d982f02 lifts that cap, and has not been timed |
+| Pauses, on a later build with about 45 million references | In 50 s no two blocks were over 0.59 s apart. The p99 was 640 to 690 ms, and 870 in one second |
+
+So snapshots no longer cost much, and three things were left. Increments repeated every reference since their base, and now share the same files. A load decoded each reference and encoded it again for its hash, and now hashes the bytes that it read.
+The index sorted all keys at once, and now takes [16 million at a time](large-state.md#the-memory). None of the three was timed with a full window.
+
+**Left.** Snapshots are still spaced by the size with the references, so that all releases take them at the same heights.
 
 **A peer's snapshot.** A node that gives up its state for one keeps its runs and their index, and asks only for the chunks that it lacks. The manifest has each run's hash, so that state need not be proved.
 So with a full window a snapshot costs the accounts and 20 bytes for each missed payment, and the choice between it and the bodies no longer counts the references. A download shares its runs too, so a wiped node writes them once.

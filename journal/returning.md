@@ -58,7 +58,9 @@ The first two are of `scripts/bench-state.py restart 10000000`, after `open 1000
 In bulks, 32 of the 44 still ended their load after 0.2 s, with headers and no body. The likely cause is that they had no linked peer for a moment, and 7718f406 waits then too. Its message says that those began their snapshots 0.7 s later.
 **That is wrong:** the medians were 1.7 and 1.65 s. The fix matters where no snapshot is taken, since such a node replays its blocks one by one.
 
-## A large state misses both targets
+## A large state missed both targets
+
+[A later entry](large-state.md) has the remedies.
 
 | 10 million accounts | 0.4.1 | Now | 100 million, if it grows in step |
 |---|---|---|---|
