@@ -546,3 +546,4 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Four wrong answers about drafts](wrong-words-about-drafts.md)
 - [Version 6 refused an atomic bulk that it could execute](version-6-refused-a-mixed-bulk.md)
 - [The run of all planted bugs stopped early](planted-bugs-stopped-early.md)
+- [`light` at times passed two certified histories](light-passed-two-histories-at-times.md)

@@ -146,10 +146,13 @@ impl Light {
             || other.committee_at(theirs.height).number <= ours.number;
         let contradicts =
             (is_known && ours.hash() != theirs.committee) || other.committees().iter().any(differs);
-        // Two histories can have one committee at that height.
-        let own_block = self.pool().ask(async |any| self.by_path(&any, theirs.height).await);
-        let is_other =
-            self.is_below_top(theirs.height) && own_block.await.is_ok_and(|it| it != theirs);
+        // Two histories can have one committee at that height. A block of theirs may have been verified before the
+        // top was, so ours is not remembered, which would fail.
+        let trust = self.0.trust.read().top_only();
+        let own_block =
+            self.pool().ask(async |any| Self::ancestor_from(&trust, &any, theirs.height).await);
+        let is_other = trust.top().is_some_and(|top| theirs.height <= top.height)
+            && own_block.await.is_ok_and(|it| *it != theirs);
         if !contradicts && !is_other && !error.is_conflict() {
             return self.tip_from(node).await;
         }
