@@ -62,6 +62,8 @@ Each way to place spaces would add 2,304 more if it came in every case.
 | Hash only if a plain payment has the same amount | Chosen too, since a resend has its first amount. An account that sends only pacs.008 hashes nothing, and neither does a network that began with version 7 |
 | Leave out what this process has paid | It would spare a benchmark, and no bank with two gateways or with a past |
 
+Where a plain payment has the amount, the search takes about 0.25 ms. That is the price of the fix: at 10,000 a second, a gateway then needs 3.9 cores in place of 1.5 for JSON, and 5.0 in place of 2.6 for a pacs.008.
+
 The search only finds names. If it finds one, the run makes its usual checks again with that name, so no route has a rule of its own for it.
 Python's dated accounts had looked for no other spelling at all, not even the BIC in eight letters. They now get the same search.
 
@@ -77,7 +79,7 @@ Python's dated accounts had looked for no other spelling at all, not even the BI
 | pacs.008 with a UETR | 0.39, 0.59 | 0.41, 0.61 | 1.64, 1.89 |
 | pacs.008 with none | 0.98, 1.18 | 1.11, 1.32 | 1.37, 1.81 |
 
-Every payment settled, and the proxy refused nothing. Why messages wait longer behind the proxy was not traced.
+Every payment settled, and the proxy refused nothing.
 
 The last row did not hold at first. A gateway takes 20,000 open transactions, so it refuses some once they wait 2 s.
 
@@ -95,6 +97,35 @@ A dated account's gateway also searched its index once for each message, so that
 With `--dated`, on cores that were shared with other work, that took the share that was paid from 79% and 42% to all, at a p99 of 0.63 s with a UETR and 1.77 s with none. An earlier run of the old code paid 100% and 96%, at 3.1 and 12 s.
 
 No run was longer than 15 s. A search reads a page of each of the index's files for each spelling, so it costs more in an old account. That was not measured.
+
+### Refusals behind the proxy
+
+One run of `--seconds 15 --upgraded --proxy` on a busy machine gave 429 to 18% of the pacs.008 with no UETR. We first suspected the proxy, but it refused nothing, and on eight idle cores the same build paid all, at a p99 of 1.1 s. It did so on four too.
+Eight busy loops on the eight cores brought the refusals back. Such a transaction takes two blocks, and each block that it misses adds half a second. At 2 s the gateway is full: it takes 20,000 transactions, and that machine allowed it no more open files.
+
+The search for other spellings came between the claim's block and the transaction's signature. It reads pages of the index, and waits for a statement that nodes serve at a tenth of a busy core.
+It now runs while the claim is under way, which also replaced the early reading of the index. These are single runs beside the eight loops, and the new build has other changes too.
+
+| Build | Refused | Median | p99 |
+|---|---|---|---|
+| The search after the claim, three runs | 22%, 22%, 16% | 1.98, 2.20, 1.94 | 2.85, 2.77, 2.93 |
+| The search beside the claim | 8% | 1.67 | 2.15 |
+
+A shorter run of the old build refused nothing, so the spread is wide. In it, raising the priority of the nodes' reads made no clear difference.
+Beside the loops the gateway gets 1.8 cores, and it uses 2.6 when it can. So what remains is probably a lack of cores.
+
+On eight idle cores, the new build paid all 150,000 of each kind with `--upgraded --proxy`. Every payment has the same amount, so the two kinds with a BIC try all rare spellings.
+
+| Reference | Median | p99 | The gateway's cores |
+|---|---|---|---|
+| JSON, a UUID | 0.33 | 0.55 | 1.1 |
+| JSON, `inv/…` | 0.33 | 0.55 | 1.4 |
+| JSON, `BIC/TXID` | 0.39 | 0.64 | 3.9 |
+| pacs.008 with a UETR | 0.38 | 0.58 | 2.4 |
+| pacs.008 with none | 0.98 | 1.13 | 5.0 |
+
+With `--upgraded --slow-node`, the build before both changes paid all on idle cores, at a p99 of 0.54 s for `BIC/TXID` and 1.10 s with no UETR. The new build's two such runs shared their cores with compilers and tests.
+It refused 26% and 20% of `BIC/TXID`, and 35% and 60% with no UETR, but nothing of the kinds with no BIC. The gateway got about three cores, where it needs four to five. No run on idle cores shows yet that the slow node had no part in that.
 
 ## The commitment
 
