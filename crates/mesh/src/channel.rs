@@ -135,22 +135,12 @@ impl Channel {
 
     /// Writes until it has passed `room`, and returns the number of bytes.
     pub fn write(&mut self, room: usize) -> io::Result<usize> {
-        self.write_groups(room, usize::MAX)
-    }
-
-    /// Writes the next frame, with those after it that fit into `room`.
-    pub fn write_one_group(&mut self, room: usize) -> io::Result<usize> {
-        self.write_groups(room, 1)
-    }
-
-    fn write_groups(&mut self, room: usize, mut groups: usize) -> io::Result<usize> {
         let mut total = 0;
         while self.can_write() {
             if !self.tls.wants_write() {
-                if total >= room || groups == 0 {
+                if total >= room {
                     break;
                 }
-                groups -= 1;
                 self.outbox.write_next(&mut self.tls.writer(), room - total)?;
             }
             match self.tls.write_tls(&mut self.socket) {

@@ -106,8 +106,6 @@ pub enum News {
 #[derive(Default)]
 struct Due {
     read: BTreeSet<LinkId>,
-    /// Links that a vote waits for, and then those that anything does.
-    vote: VecDeque<LinkId>,
     write: VecDeque<LinkId>,
     prove: Vec<LinkId>,
 }
@@ -300,11 +298,7 @@ impl Mesh {
             self.due.read.len() + self.due.prove.len() + self.news.len() == 0 && !self.can_accept();
         let now = Instant::now();
         let to_tick = self.next_tick.saturating_duration_since(now);
-        let to_turn = if self.due.vote.len() + self.due.write.len() == 0 {
-            to_tick
-        } else {
-            self.uplink.pause(now)
-        };
+        let to_turn = if self.due.write.is_empty() { to_tick } else { self.uplink.pause(now) };
         let timeout = if is_idle { patience.min(to_tick).min(to_turn) } else { Duration::ZERO };
         match self.poll.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),

@@ -34,11 +34,9 @@ pub const MAX_PING_GAP_TICKS: u32 = 320;
 /// the time for which long messages were moving ahead of the ping or its pong.
 pub const PONG_PATIENCE: Duration = Duration::from_secs(20);
 pub const MAX_REDIAL_TICKS: u32 = 20;
-/// A node that starts calls about this many peers in a tick. When many return together, their handshakes
-/// would otherwise all fall on one moment of the nodes that stayed up.
+/// A node that starts, or whose network has healed, calls about this many peers in a tick. When many do so
+/// together, their handshakes would otherwise all fall on one moment of the other nodes.
 pub const PEERS_A_FIRST_TICK: u32 = 16;
-/// Once the network has healed, the peers that were out of reach are dialled within this many.
-pub const HEALED_DIAL_TICKS: u32 = 2;
 /// An announced address waits this long, since a configured one may lead to the same validator.
 pub const LEARNED_DIAL_TICKS: u32 = 8;
 /// While a validator is missing: how often one peer is asked for its address, and how often one
@@ -81,8 +79,6 @@ pub const READ_BYTES: usize = 128 << 10;
 pub const MESSAGE_BYTES_A_TURN: usize = 2 << 20;
 /// The most that one link writes before the others get a turn.
 pub const WRITE_BYTES: usize = 256 << 10;
-/// What may go along with a vote, and so delay it for the peers that follow.
-pub const WITH_A_VOTE_BYTES: usize = 8 << 10;
 /// The most of a long message that a vote waits for, besides [`UNSENT_BYTES`] in the kernel.
 pub const PIECE_BYTES: usize = 32 << 10;
 pub const UNSENT_BYTES: u32 = 64 << 10;

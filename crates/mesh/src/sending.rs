@@ -1,7 +1,5 @@
 //! From a message to the sockets: which links get it, and in what order they are written to.
 
-use std::collections::BTreeSet;
-use std::io;
 use std::ops::RangeBounds;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
@@ -10,9 +8,7 @@ use keyturn_protocol::{Peer, To};
 use rand::seq::SliceRandom;
 
 use super::Mesh;
-use super::channel::Channel;
 use super::frame::{Encoded, Precedence};
-use super::limits::WITH_A_VOTE_BYTES;
 use super::link::LinkId;
 use super::pairing::Pairing;
 
@@ -65,7 +61,9 @@ impl Mesh {
         // In one order, all validators' votes would meet on one peer's link at a time.
         turns.shuffle(&mut rand::rng());
         if is_vote {
-            self.due.vote.extend(turns);
+            // Only peers with no vote connection get votes here. Their turns come first.
+            self.due.write.retain(|id| !turns.contains(id));
+            turns.into_iter().for_each(|id| self.due.write.push_front(id));
         } else {
             self.due.write.extend(turns);
         }
@@ -85,33 +83,15 @@ impl Mesh {
     }
 
     /// Gives each link with something to send one turn at its socket, while the uplink has room.
-    /// Votes go first, so that none waits for a batch on its way to other peers.
     pub fn flush(&mut self) {
-        let (mut total, mut unfinished) = (0, Vec::new());
-        while !self.due.vote.is_empty()
-            && let Some(room) = self.room()
-            && let Some(id) = self.due.vote.pop_front()
-        {
-            total +=
-                self.take_turn(id, |channel| channel.write_one_group(room.min(WITH_A_VOTE_BYTES)));
-            unfinished.extend(self.has_more(id).then_some(id));
-        }
-        if !unfinished.is_empty() {
-            self.queue_once(unfinished);
-        }
+        let mut total = 0;
         for _ in 0..self.due.write.len() {
-            let Some(room) = self.room().filter(|_| self.due.vote.is_empty()) else { break };
+            let Some(room) = self.room() else { break };
             let Some(id) = self.due.write.pop_front() else { break };
-            total += self.take_turn(id, |channel| channel.write(room));
+            total += self.take_turn(id, room);
             self.due.write.extend(self.has_more(id).then_some(id));
         }
         self.counters.sent_bytes.fetch_add(total as u64, Relaxed);
-    }
-
-    /// Adds those of `ids` that do not wait for a turn already.
-    fn queue_once(&mut self, ids: Vec<LinkId>) {
-        let mut queued: BTreeSet<_> = self.due.write.iter().copied().collect();
-        self.due.write.extend(ids.into_iter().filter(|id| queued.insert(*id)));
     }
 
     fn room(&self) -> Option<usize> {
@@ -123,14 +103,10 @@ impl Mesh {
     }
 
     /// Returns the number of bytes written.
-    fn take_turn(
-        &mut self,
-        id: LinkId,
-        write: impl FnOnce(&mut Channel) -> io::Result<usize>,
-    ) -> usize {
+    fn take_turn(&mut self, id: LinkId, room: usize) -> usize {
         let Some(link) = self.links.get_mut(&id) else { return 0 };
         let now = Instant::now();
-        match write(&mut link.channel) {
+        match link.channel.write(room) {
             Ok(0) => 0,
             Ok(bytes) => {
                 self.uplink.spend(bytes, now);

@@ -14,8 +14,7 @@ use mio::{Registry, Token};
 
 use self::call::Call;
 use super::limits::{
-    CHECK_TICKS, DEAD_TICKS, HEALED_DIAL_TICKS, LEARNED_DIAL_TICKS, MAX_REDIAL_TICKS,
-    PEERS_A_FIRST_TICK,
+    CHECK_TICKS, DEAD_TICKS, LEARNED_DIAL_TICKS, MAX_REDIAL_TICKS, PEERS_A_FIRST_TICK,
 };
 use super::process::Instance;
 use super::resolver::Resolver;
@@ -217,12 +216,13 @@ impl Dialer {
     /// A peer that comes back with no restart shows that the network has healed. The others then
     /// need not wait out their pauses, or calls whose packets were lost.
     fn redial_the_unreached(&mut self) {
+        let unreached = self.targets.values().filter(|it| it.is_out_of_reach).count();
+        let spread = unreached as u32 / PEERS_A_FIRST_TICK;
         for target in self.targets.values_mut() {
             if std::mem::take(&mut target.is_out_of_reach)
                 && !matches!(target.state, State::Greeting)
             {
-                target.state =
-                    State::Waiting { ticks_left: rand::random_range(0..=HEALED_DIAL_TICKS) };
+                target.state = State::Waiting { ticks_left: rand::random_range(0..=spread) };
             }
         }
     }

@@ -49,7 +49,7 @@ fn a_peer_that_comes_back_with_no_restart_has_the_others_dialled_at_once() {
         };
         ticks_left
     };
-    assert!(pause_after(process(1)) <= HEALED_DIAL_TICKS);
+    assert_eq!(pause_after(process(1)), 0);
     assert_eq!(pause_after(process(3)), MAX_REDIAL_TICKS);
 }
 
