@@ -18,10 +18,10 @@ use crate::{BatchRef, Block, Done, Verdict};
 
 /// Rounds of one height seldom have more different blocks.
 const MAX_EXECUTIONS: usize = 3;
-/// A leader goes on verifying for this long, and for as long as the last block took to verify, up to
-/// the limit. It leaves the rest for the next block, so a backlog drains in blocks of the usual work.
-/// With less, a leader whose core is briefly taken leaves out a whole block. With more, forgeries outlast its timeout.
-const BUILD_PATIENCE: Duration = Duration::from_millis(100);
+/// A leader goes on verifying for a little longer than the last block took to verify, within these limits.
+/// It leaves the rest for the next block, so a backlog drains in blocks of the usual work. With less, a
+/// leader whose core is briefly taken leaves out a whole block. With more, forgeries outlast its timeout.
+const MIN_BUILD_PATIENCE: Duration = Duration::from_millis(100);
 const MAX_BUILD_PATIENCE: Duration = Duration::from_millis(200);
 /// It goes on for this much longer for a batch on its last try. Those transfers would otherwise be sent
 /// and verified again, and wait twice as long.
@@ -91,7 +91,8 @@ impl Executions {
     /// When a leader stops waiting for the verifier.
     pub fn deadline(&self) -> Duration {
         let Some(Work::Build { since, .. }) = self.work.last() else { return Duration::MAX };
-        let usual = MAX_BUILD_PATIENCE.min(BUILD_PATIENCE + self.pre_verifier.last_block_cost());
+        let usual = (self.pre_verifier.last_block_cost() * 5 / 4)
+            .clamp(MIN_BUILD_PATIENCE, MAX_BUILD_PATIENCE);
         *since + usual + EXPIRY_PATIENCE * u32::from(self.awaits_expiring)
     }
 
