@@ -14,8 +14,7 @@ use super::Context;
 use super::peers::Costly;
 use super::rounds::Rounds;
 use super::tuning::{
-    ASK_CERTIFICATES_EVERY, BEHIND_GRACE, MAX_REPEAT_PERIOD, MAX_TRICKLE, REPEAT_EVERY,
-    max_certificates,
+    ASK_CERTIFICATES_EVERY, MAX_REPEAT_PERIOD, MAX_TRICKLE, REPEAT_EVERY, max_certificates, silence,
 };
 use crate::effects::to;
 use crate::{Block, Consensus, To, Want};
@@ -25,7 +24,6 @@ pub struct Repair {
     next_repeat: Duration,
     next_ask: Duration,
     asked: u64,
-    behind_since: Option<Duration>,
     /// Who has been sent each block or batch since the last repeat. Once for each name is enough.
     served: BTreeMap<(Hash, Name), BTreeSet<ValidatorId>>,
 }
@@ -44,21 +42,19 @@ impl Repair {
         if rounds.blocks.is_committing() {
             return false;
         }
-        let ahead = rounds.leader_ahead();
-        self.behind_since = ahead.map(|_| self.behind_since.unwrap_or(cx.fx.now));
-        let behind = self.behind_since.is_some_and(|since| cx.fx.reached(since + BEHIND_GRACE));
         // While votes keep coming the network is slow, not lossy, and repeats would slow it more.
         let quiet_from = rounds.heard_at.clamp(cx.pacemaker.due, cx.pacemaker.due + MAX_TRICKLE);
         let stalls_at = quiet_from + cx.pacemaker.loss_timeout();
         let stalled = cx.fx.reached(stalls_at);
-        // Validators that die in mid-vote can complete a certificate for some of their peers only.
-        let has_waited = cx.fx.reached(quiet_from + cx.pacemaker.to_prepared.typical());
+        // Validators that die in mid-vote can complete a certificate for some of their peers only. A
+        // proposal proves that there is one, and the votes behind it would soon have come.
+        let (ahead, to_prepared) = (rounds.leader_ahead(), cx.pacemaker.to_prepared.typical());
+        let has_waited = cx.fx.reached(quiet_from + to_prepared)
+            || (ahead.is_some() && cx.fx.reached(quiet_from + silence(to_prepared)));
         let left_out = rounds.vote_set.certificates.committed().is_none()
-            && rounds.vote_set.has_votes_ahead(rounds.round)
+            && (ahead.is_some() || rounds.vote_set.has_votes_ahead(rounds.round))
             && (has_waited || (cx.core.is_voting() && !rounds.is_linked_to_a_quorum(cx)));
-        if (behind || stalled || left_out)
-            && cx.fx.every(&mut self.next_ask, ASK_CERTIFICATES_EVERY)
-        {
+        if (stalled || left_out) && cx.fx.every(&mut self.next_ask, ASK_CERTIFICATES_EVERY) {
             self.ask(ahead, rounds, cx);
         }
         let repeats = cx.fx.reached(stalls_at + REPEAT_EVERY) && {

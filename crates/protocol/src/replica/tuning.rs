@@ -274,8 +274,6 @@ pub const PAUSE_PER_REPEATED_VOTE: Duration = ms(5);
 pub const ASK_CERTIFICATES_EVERY: Duration = ms(300);
 /// Faulty validators could put off the repair for no longer than this, by sending votes slowly.
 pub const MAX_TRICKLE: Duration = ms(3000);
-/// The votes behind a proposal's certificates usually arrive within this time.
-pub const BEHIND_GRACE: Duration = ms(60);
 /// Certificates are large, so an answer holds only the latest that the asker lacks: four with 150 validators.
 pub fn max_certificates(signers_of_each: usize) -> usize {
     (400 / signers_of_each).clamp(4, MAX_CHECKS as usize / 2)
