@@ -1,7 +1,11 @@
 //! What a node says of itself and of its peers when something is wrong.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
+use keyturn_chain::Height;
 use keyturn_lab::sim::{Kind, Rule, Simulation};
-use keyturn_protocol::{Attendance, Standing};
+use keyturn_protocol::{Attendance, Consensus, Message, Standing, Want};
 
 use crate::{ALL, running, seconds};
 
@@ -68,4 +72,21 @@ fn a_validator_that_is_stopped_or_killed_is_missed_at_once() {
             network.wait_for(|network| network.latest_attendance(0, 1) != Attendance::Voting);
         assert!(took < seconds(1) / 5, "{took:?}");
     }
+}
+
+#[test]
+fn a_peer_that_does_not_answer_in_a_halt_is_seldom_asked_again() {
+    let mut network = running(1, 4);
+    network.impose(Rule::lose(2..4, ALL));
+    network.run_for(seconds(4));
+    let pings = Rc::new(Cell::new(0));
+    let counted = pings.clone();
+    network.impose(Rule::lose(0, 3).only(move |message| {
+        if let Message::Consensus(Consensus::Want(Want::Certificates { height, .. })) = message {
+            counted.set(counted.get() + u32::from(*height == Height::GENESIS));
+        }
+        false
+    }));
+    network.run_for(seconds(15));
+    assert!((5..=11).contains(&pings.get()), "{} pings", pings.get());
 }

@@ -245,3 +245,22 @@ fn a_node_whose_neighbours_are_all_slow_to_answer_takes_no_column_directly() {
     network.run_for(Duration::from_millis(200));
     assert_eq!(asked.take().len(), 0);
 }
+
+#[test]
+fn a_voter_that_the_quorum_waits_for_is_asked_only_after_the_time_that_answering_all_takes() {
+    let mut network = relaying(1);
+    leave_no_spare_vote(&mut network);
+    while network.leader(Round(0)) >= 32 {
+        network.run_until(network.height().next());
+    }
+    let (open, leader) = (network.height().next(), network.leader(Round(0)));
+    let is_its_prepare = |it: &Message| {
+        vote_in(it).is_some_and(|it| matches!(it.statement.ballot, Ballot::Prepare(_)))
+    };
+    network.impose(Rule::lose(32, ALL).only(is_its_prepare));
+    network.wait_for(|it| it.signed_by(leader, open).len() > 1);
+    let sent = tap(&mut network);
+    let asks = |it: &Message| matches!(it, Message::Consensus(Consensus::Feed(Feed::Votes)));
+    network.run_for(Duration::from_millis(100));
+    assert!(!sent.take().iter().any(asks));
+}

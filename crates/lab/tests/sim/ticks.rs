@@ -6,7 +6,8 @@ use std::time::Duration;
 use keyturn_chain::Round;
 use keyturn_lab::sim::timed::{Name, Scenario};
 use keyturn_lab::sim::{Effect, Group, Kind, Rule, Setup, Simulation};
-use keyturn_protocol::{Consensus, Message};
+use keyturn_ledger::Batch;
+use keyturn_protocol::{Consensus, Message, Tuning};
 
 use crate::predictions::scenario;
 use crate::{ALL, running_with, tap};
@@ -153,4 +154,28 @@ fn payments_make_their_block_though_its_leaders_relays_have_just_died() {
     network.cut_power(Group::from_iter(dead));
     let late = pay_at_once(&mut network, &live);
     assert_eq!(late, 0);
+}
+
+/// How long after its cut a lane sends the next block's first batch, while the open block is undecided.
+fn first_tick_ahead(heavy: bool) -> Duration {
+    let tuning = Tuning { heavy: Some(heavy), ..Tuning::default() };
+    let latency = Duration::from_millis(2);
+    let mut network = running_with(1, Setup { latency, tuning, outliers: false, ..Setup::new(4) });
+    let open = network.height().next();
+    network.impose(Rule::new(ALL, ALL, Effect::Lag(45 * STEP)).of_kinds([Kind::Commit]));
+    let sent = tap(&mut network);
+    let has_batch = |is_it: &dyn Fn(&Batch) -> bool| {
+        let is_it =
+            |it: &Message| matches!(it, Message::Consensus(Consensus::Batch(it)) if is_it(it));
+        sent.borrow().iter().any(is_it)
+    };
+    network.wait_for(|_| has_batch(&|it| it.lane().0 == 0 && it.height() == open));
+    network.pay_once_at(0);
+    network.wait_for(|_| has_batch(&|it| !it.transfers.is_empty()))
+}
+
+#[test]
+fn the_next_blocks_first_batches_leave_the_open_ones_votes_some_time_unless_blocks_are_heavy() {
+    let [light, heavy] = [false, true].map(first_tick_ahead);
+    assert!(light > 25 * STEP && heavy < 15 * STEP, "{light:?}, and {heavy:?} if heavy");
 }

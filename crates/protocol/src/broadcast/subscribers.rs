@@ -270,4 +270,31 @@ mod tests {
         let lengths: Vec<_> = fx.ready.outbox.iter().map(|it| length(&it.message)).collect();
         assert!(lengths.len() > 2 && lengths.iter().all(|it| *it < 4 << 20), "{lengths:?}");
     }
+
+    /// A relay of a column of 21, with one subscriber, that has the prepares of `count` members.
+    fn gathering(live: usize, count: u32) -> (Subscribers, Effects) {
+        let (mut subscribers, mut fx) = (Subscribers::default(), Effects::default());
+        let (open, wait) = (Height(5), Duration::from_millis(10));
+        subscribers.advance((open, Columns::new(7, 147)), Some(ValidatorId(0)), wait);
+        (subscribers.live, subscribers.places) = (live, 1);
+        subscribers.set(ValidatorId(1), &Feed::Column { from: open, but: Vec::new() }, &mut fx);
+        let ballot = Ballot::Prepare(keyturn_crypto::Hash::default());
+        let statement = Statement { height: open, round: Round(0), ballot };
+        for signer in (0..count).map(|place| ValidatorId(7 * place)) {
+            let vote = Vote { signer, statement, signatures: Signatures(vec![0; 64].into()) };
+            subscribers.offer(Item::Vote(vote), Haste::Soon, fx.now);
+        }
+        (subscribers, fx)
+    }
+
+    #[test]
+    fn a_relay_sends_a_few_votes_at_once_only_if_they_are_the_last_or_may_complete_a_quorum() {
+        let sends = |live, lacking| {
+            let (mut subscribers, mut fx) = gathering(live, 3);
+            subscribers.hurry(lacking, fx.now);
+            subscribers.act(&mut fx);
+            !fx.ready.outbox.is_empty()
+        };
+        assert_eq!([sends(15, 0.3), sends(3, 0.3), sends(15, 0.1)], [false, true, true]);
+    }
 }
