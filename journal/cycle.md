@@ -94,7 +94,7 @@ It also has less work between draft and vote, and **its hosts withheld 2% of the
 
 - Relays are now even, which no host explains.
 - **Arrears gained nothing here,** since nearly every block was on time. They are meant for crowded hosts and for blocks of 250 ms, and machines have yet to show either.
-- The other changes were not compared one by one. `stragglers_direct` and `early_pulls` are switches in `KEYTURN_TUNING`, and `cores = 1` gives the waits of one core.
+- The other changes were not compared one by one. [Later runs](fewer-remedies.md#what-was-removed) kept arrears and early pulls, and removed the stragglers' direct votes.
 
 ## What stands in the way
 

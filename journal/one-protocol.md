@@ -50,7 +50,7 @@ These are lines outside the tests and the lab.
 
 ## What the move to version 6 showed
 
-- In a bare quorum with two wrong clocks, blocks took 205 s where the story allows 165. It had passed only on the median rule. The limit stands, in an expected failure.
+- In a bare quorum with two wrong clocks, blocks took 205 s where the story allows 165. It had passed only on the median rule. It was an expected failure until [a voter in doubt waited less](fewer-remedies.md#two-wrong-clocks).
 - Six expected failures passed, since they were about old versions alone.
 - Half of the simulated thief's orders were long ones of version 4, which version 5 voids whatever their signatures. They tested nothing on a new network.
 - `lying_lanes_seldom…` had once given 49 against its limit of 36 on version 6. It passed with no change of its own, on a build whose lanes had changed since. The cause of the 49 is unknown.
