@@ -287,11 +287,5 @@ fn pay_beside_thin_links(seed: u64) {
 
 #[test]
 fn validators_on_thin_links_add_little_to_the_wait() {
-    pay_beside_thin_links(1);
-}
-
-#[test]
-#[should_panic(expected = "too many missed their block")]
-fn known_limit_validators_on_thin_links_always_add_little_to_the_wait() {
-    (2..=16).for_each(pay_beside_thin_links);
+    (1..=16).for_each(pay_beside_thin_links);
 }
