@@ -79,7 +79,8 @@ async def _play_the_eras(f: Faults, forger: Forger, rounds: int, is_closed: bool
         # By now the store has the nodes' only copy, so they must mend it from another node.
         await _play(f, archive.damaged_store)
     await _play(f, archive.inspect_the_store)
-    for episode in [forger.tempt] + CLOSING * (not is_closed):
+    # The forger's episode reads a wiped node's metrics, and with no ledger that knows no reader.
+    for episode in [] if is_closed else [forger.tempt, *CLOSING]:
         await _play(f, episode)
 
 
