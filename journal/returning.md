@@ -81,8 +81,81 @@ The memory needs [a lower tree and smaller records](narrow-pages.md#memory).
 | Pull no batches before the first vote, and let sync bring those blocks (51d1fd57) | The simulator's waves voted after 3.8 to 4.3 s, in place of 3.4 to 3.7 |
 | Hash a large state while it is read, and read further ahead (d8958ad3) | The load took 0.25 s longer, the last step no less, and the peak of memory rose by 8% |
 
+## A validator with no seat is a follower
+
+**Problem.** On one core at 3,000 lattice payments a second, a wave's return doubled the others' p99. These are means of one run of f36c8013 on 150 machines, by the seconds since the wave's start.
+
+| | Wave down | 0 to 4 s: it loads | 4 to 10 s: it claims | 10 to 16 s: it has seats |
+|---|---|---|---|---|
+| A live node sends, MB/s | 11.7 | 12.6 | 19.0 | 16.3 |
+| Its messages a second | 310 | 430 | 770 | 690 |
+| Its core is busy, without what its host withholds | 57% | 68% | 76% | 72% |
+| A returning node receives, MB/s | | 2.3 | 16.6 | 14.9 |
+| Of the 44, those that prepare a block | | 0 | 0 to 20 | 5 to 26 |
+| Those that pull for it | | 0 | 5 to 42 | 20 to 42 |
+| A block is decided, ms after due | 230 to 430 | 310 to 700 | 450 to 810 | 250 to 960 |
+
+**Most of the cost came after the load, from nodes that could not use what they got.** A node with a state took every vote and all batches, but had missed some of the open block's. It pulled those, or waited 400 ms and then asked any peer for the header and the body.
+So it trailed by a block for ten seconds, took many payments twice, and relayed for nobody. Its claim took four blocks. On four cores, one such node stored a block 1,063 ms after it had seen its certificate.
+The handshakes and the missed bodies are the smaller part: the live nodes' data thread had 3 ms more work for each returning peer in the first two seconds, and serving took at most 2.5% of a core.
+
+| Change | Why |
+|---|---|
+| Until it has its seat, a validator asks its peers for `Feed::Heights`: a presence after each block, and no batch or vote | A lean body and a certificate take a tenth of the bytes, and no payment is verified |
+| It turns to sync at once, and asks a near peer for the header | In a trace of the simulator, a block is then stored 60 to 130 ms after the request |
+| It takes relays with its seat, and they leave out what the last block has used | That was half a block, which it also verified |
+| The mesh no longer withholds votes from a node that loads | The request does that now |
+| A vote connection may begin with a long message | One that came with the peer's tag closed the link, at least 27 times in this run |
+| A link that proves new keys changes only its own route | Each worked all routes out anew. That function was the largest in the data thread's profile |
+
+The build fbf9ce82 has all of these but the fourth, and other changes of the path too, so **the table does not show what each gains by itself**. Each cell is one run.
+The hosts of the second visit were so slow that lattice accounts overloaded the chain while the wave was down.
+
+| | Lattice, f36c8013 | Lattice, fbf9ce82, the same hosts | Main job, f36c8013, quicker hosts | Main job, fbf9ce82 |
+|---|---|---|---|---|
+| From its state to its seat, s: half; the last | 3.4; 6.0 | 2.2; 3.6 | 1.1; 2.8 | 1.1; 1.7 |
+| From its start, s | 9.1; 14.4 | 8.8; 15.7 | 4.0; 7.7 | 4.8; 8.2 |
+| The p99 while the wave is down; returns, ms | 2,689; 6,756 | 3,148; 5,677 | 880; 1,220 | 1,084; 1,054 |
+| Their ratio, whose limit is 1.2 | 2.51 | **1.80** | 1.39 | 0.97 |
+| In the 18 s after the start, a live node sends: MB; messages | 260; 8,994 | 257; 7,946 | | |
+| A returning node receives, MB | 211 | 186 | | |
+
+**With lattice accounts the limit is still missed, and the median return is no shorter.** The load took longer in both runs of the new build, for a cause that was not told apart from the hosts.
+A seat is also not a vote that counts: the median node's first prepare came 1.3 s after its seat in the main job, and 7 s after it with lattice accounts, as on the earlier build.
+
+Those runs had twice as many vote connections refused for a link that had just closed, which pointed to second links. Calls wait in a loading node's queue, and two kinds were not given up: a peer's, if the node had first linked with keys from before an activation,
+and the call to an announced address beside that to its listed name. Both now are. What that gains has not been measured.
+
+**The first version let a copy starve its original.** Peers keep one feed for each validator, so a copy's request stopped the votes to the process that had the seat. That fell silent, and the copy claimed. A story of twins found it.
+A peer now ignores the request of a validator that has voted in the last four blocks, and a node that gets a presence in place of votes asks again.
+
+**Pulling no batches [had lost before](#what-failed).** That try still took every vote, and learned of a block only from the votes on the next.
+
+## A wiped validator
+
+`keyturn-lab bench rejoin --wipe --hybrid --bulk 256 --dated --workers 4 --round-trip-ms 80 --mtu 60000 --rate 100000 --accounts 20000 --window-blocks 120 --warm-seconds 60 --down-seconds 1`, one run each on eight cores.
+**That window is a tenth of the usual one.** A full one takes ten minutes of load and 32 GB of bodies, which this machine had no room for.
+
+| | 0.4.1 | f36c8013 |
+|---|---|---|
+| Until it votes, s | 11.8 | 5.6 |
+| Received, MB | 421 | 245 |
+| Processor time, s | 7.5 | 5.1 |
+
+The rest of a full window is 1.08 GB of references, which do not pack. They add 9 s of a link of 1 Gbit/s to both builds, so by calculation **the gain falls to about 1.5 times**, and twice is out of reach while a node needs them all before it votes.
+
 ## What is left
 
-- **The claim is a third of a return,** and half of it on one core. It could run beside the redo only if the core took answers before it had a state, which changes rule S5.
-- On one core, handshakes and the votes that a returning node takes directly still cost the live nodes. That was not measured again.
+| The main job on one core, f36c8013: a wave's median, s | Measured | Limit | What stands between |
+|---|---|---|---|
+| Until the store and the record are open | 0.09 | | |
+| The snapshot of a million accounts | 1.48 | 0.6, on a core of its own | Fresh pages. 106 handshakes and the missed bodies take half of the core |
+| Its own and the missed blocks | 0.84 | 0.3, at 2 µs a payment | The same |
+| Hashing the state | 0.37 | | |
+| The claim, until it has its seat | 1.14 | 0.5: half a block until a cut, and that block's rounds | It trailed the chain |
+
+- With lattice accounts, 4.3 of the 7.0 s went to its own blocks. Those held the openings of all 100,000 accounts, since no snapshot had fallen due after them.
+- **The claim could leave 0.4 s sooner,** beside the hashing of the state. The core would have to take answers before it has a state, which changes rule S5 and the model check. That was not built.
+- From its seat until its votes are prompt, a returned node takes batches and relays none. That adds two fifths to what the others send.
+- The last to return are on hosts that withhold over half of their cores. One that took 27 s at 10,000 credit transfers a second got 0.8 of its four, and fetched no faster than the others. It had taken 190 MB of bodies before it chose a snapshot.
 - Redone bodies are read back for the index, which takes half a core for some seconds after the first vote.

@@ -33,17 +33,19 @@ The third runs shared their cores with builds. The build that yields also has vo
 
 ## With the rebuilt path
 
-`keyturn-lab bench migration --validators 8 --seconds 45 --scenario thin-line --line-mbit 15 --accounts 2000 --round-trip-ms 80`, on eight cores of their own. The seeds 2 to 4 ran side by side.
+`keyturn-lab bench migration --validators 8 --seconds 45 --scenario thin-line --line-mbit 15 --accounts 2000 --round-trip-ms 80`. Each cell lists single runs with seeds from 1 to 4, mostly two or three side by side.
 Release 0.4.1 had stopped blocks for 3.3 s here, with a p99 of 4.2 times that while the wave was down. It was not run again.
 
-| f36c8013, by seed | 1 | 2 | 3 | 4 |
+| | The p99 while it returns, over that while it is down | The longest gap, s | Packets that were dropped | Until the wave is back, s |
 |---|---|---|---|---|
-| The p99 while the wave is down, ms | 829 | 845 | 813 | 829 |
-| While it returns, over that | 1.16 | 1.00 | 0.99 | 1.01 |
-| The longest gap between blocks, ms | 582 | 875 | 758 | 771 |
-| Until the wave is back, s | 1.3 | 1.3 | 1.1 | 1.3 |
+| f36c8013, on quiet cores | 1.16, 1.00, 0.99, 1.01 | 0.6 to 0.9 | 0 | 1.1 to 1.3 |
+| fbf9ce82, whose starts took four times as long | 3.92, 3.45 | 2.3, 1.8 | 249, 223 | 6.4, 6.5 |
+| 6d982f02 as a development build, on busy cores | 3.76, 0.87 | 3.3, 0.8 | 2,364, 808 | 4.5, 9.0 |
+| **The same, and it waits for a near peer** | 0.96, 0.84, 0.91, 0.80 | 0.6 to 0.8 | 0 | 1.8 to 5.2 |
 
-**That meets the limit of 1.2 times,** and the line dropped no packet. Each returning validator has a near peer here. One that has none still fetches over the line, and does not yield.
+**The first row was taken for a success, and was luck.** Those nodes had their bodies after 0.3 s, which is about when their first far link came up. A slower start asked a far peer whenever its one near peer had four requests.
+A far peer is now passed over while a full one should finish within its twelve round trips. A node with one quick near peer so gets only that peer's rate. One with none still fetches over the line, and does not yield.
+
 Requests for headers went to any peer, with a certificate and up to four bodies in each answer. They now go to near ones too.
 
 ## A guest gets the rate that validators leave

@@ -10,8 +10,8 @@ These traces looked for a fault, as opposed to a lack of speed. They used a rele
 | `bench migration --validators 100 --seconds 120 --rate 1500` on six cores | All 180,000 payments settled. The longest gap was 7.9 s, and the first wave voted again after 15 s |
 | 48 runs of `bench rejoin` with epochs of one second, three at a time on one core, about half of them with `--wipe` | Every node had a state within 7.4 s, and voted within 17 s |
 
-After a snapshot, the blocks since are executed one by one, and the executor takes turns with its workers. That would explain a node that is slow though its cores are not full, as in the national run.
-To overlap those steps is work on speed, and was not tried. The simulator's seven validators vote again within 5.2 s at 65,000 payments a second. On hosts that leave them a fifth of a core, they need up to 18 s at 6,000 a second, and an expected failure holds that.
+[A pipeline](../catching-up.md) has since brought a wave's median at 65,000 payments a second to 7 s. Those that are still late are [on hosts that withhold their cores](../returning.md#what-is-left).
+The simulator's seven validators vote again within 5.2 s at 65,000 payments a second. On hosts that leave them a fifth of a core, they need up to 18 s at 6,000 a second, and an expected failure holds that.
 
 The simulator's 499 validators have a p99 of 2.3 s after a power cut, where the target is 1.6 s, but that run takes 400 s of processor time. The expected failure uses 300 on slower hosts, with 3.0 s. Neither shows the stalls of 12 s, nor a validator that never votes again.
 
