@@ -212,6 +212,10 @@ impl BatchStore {
         self.lanes.get(&lane).into_iter().flat_map(|lane| &lane.waiting).map(|it| &it.batch)
     }
 
+    pub fn waiting_bytes(&self, lane: ValidatorId) -> usize {
+        self.waiting_in(lane).map(|batch| batch.bytes() as usize).sum()
+    }
+
     /// Whether `lane` had anything in the last block, or has anything waiting.
     pub fn is_loaded(&self, lane: ValidatorId) -> bool {
         self.lanes.get(&lane).is_some_and(|lane| lane.carried > 0 || !lane.waiting.is_empty())

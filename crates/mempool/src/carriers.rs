@@ -16,6 +16,16 @@ pub struct Carrier {
     pub load: usize,
 }
 
+/// What a pass to one peer would meet now.
+#[derive(Debug, Clone, Copy)]
+pub struct Prospect {
+    /// The bytes that it may be passed at this height in all.
+    pub room: usize,
+    pub is_too_late: bool,
+    /// A lane that has fallen silent looks the quietest of all.
+    pub has_cut: bool,
+}
+
 #[derive(Debug, Default)]
 pub struct Carriers {
     open: Height,
@@ -57,21 +67,24 @@ impl Carriers {
         peers.into_iter()
     }
 
-    /// The near peer with the quietest lane, or else a far one, and how many of its `quota` of bytes a
-    /// height are left. Only a peer whose link `is_open` counts, and those that have not cut come last.
+    /// The peer with the quietest lane, and how many bytes it may still be passed. `look` tells what is
+    /// known of each now. Those that would be too late come last, as do those that have not cut.
+    ///
+    /// Loads count in whole `steps` of bytes, and distance as one step. If small differences decided, all
+    /// busy nodes would pass to the same peer.
     pub fn quietest(
         &mut self,
-        quota: usize,
-        is_open: impl Fn(ValidatorId) -> bool,
-        has_cut: impl Fn(ValidatorId) -> bool,
+        step: usize,
+        look: impl Fn(&Carrier) -> Prospect,
     ) -> Option<(ValidatorId, usize)> {
-        let candidates = self.candidates();
-        let passed = |it: &Carrier| self.passed.get(&it.id).map_or(0, |bytes| *bytes);
-        let fit = candidates.filter(|(_, it)| passed(it) < quota && is_open(it.id));
-        let best = fit.min_by_key(|(is_shunned, it)| {
-            (*is_shunned, it.is_far, !has_cut(it.id), it.load + passed(it))
+        let ranked = self.candidates().filter_map(|(is_shunned, it)| {
+            let Prospect { room, is_too_late, has_cut } = look(&it);
+            let passed = self.passed.get(&it.id).map_or(0, |bytes| *bytes);
+            let left = room.checked_sub(passed).filter(|left| *left > 0)?;
+            let steps = (it.load + passed) / step.max(1) + usize::from(it.is_far);
+            Some(((is_shunned, is_too_late, !has_cut, steps, it.is_far), (it.id, left)))
         });
-        best.map(|(_, it)| (it.id, quota - passed(&it)))
+        ranked.min_by_key(|(rank, _)| *rank).map(|(_, best)| best)
     }
 
     /// Another peer each time, for what must get past any few of them.
@@ -91,5 +104,70 @@ impl Carriers {
 
     pub fn shun(&mut self, peer: ValidatorId) {
         self.shunned_until.insert(peer, self.open + SHUNNED_BLOCKS);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STEP: usize = 1000;
+    const READY: Prospect = Prospect { room: STEP, is_too_late: false, has_cut: true };
+
+    /// Peer 0 is far and idle, and the others are near, with these loads.
+    fn carriers(near: &[usize]) -> Carriers {
+        let loads = (0..).zip([&0].into_iter().chain(near));
+        let peer = |(id, &load)| Carrier { id: ValidatorId(id), is_far: id == 0, load };
+        let mut carriers = Carriers::default();
+        carriers.advance(Height(1), loads.map(peer).collect());
+        carriers
+    }
+
+    /// The peers in the order in which they are filled.
+    fn order(carriers: &mut Carriers, look: impl Fn(&Carrier) -> Prospect) -> Vec<u32> {
+        let fill = || {
+            let (peer, left) = carriers.quietest(STEP, &look)?;
+            carriers.note_passed(peer, left);
+            Some(peer.0)
+        };
+        std::iter::from_fn(fill).collect()
+    }
+
+    #[test]
+    fn a_far_peer_comes_after_quiet_near_ones_and_before_busy_ones_unless_it_is_too_late() {
+        let near = [3 * STEP, STEP, 0];
+        assert_eq!(order(&mut carriers(&near), |_| READY), [3, 2, 0, 1]);
+        let before_the_cut = |it: &Carrier| Prospect { is_too_late: it.is_far, ..READY };
+        assert_eq!(order(&mut carriers(&near), before_the_cut), [3, 2, 1, 0]);
+    }
+
+    #[test]
+    fn a_peer_with_no_room_or_that_has_declined_is_passed_nothing() {
+        let mut carriers = carriers(&[0, 0]);
+        carriers.note_full(ValidatorId(1));
+        let look = |it: &Carrier| Prospect { room: STEP * usize::from(it.is_far), ..READY };
+        assert_eq!(order(&mut carriers, |it| if it.id.0 == 1 { READY } else { look(it) }), [0]);
+    }
+
+    #[test]
+    fn peers_that_are_about_as_quiet_take_turns() {
+        let mut carriers = carriers(&[0, 10, 20]);
+        let mut chosen = Vec::from_iter((0..4).flat_map(|_| carriers.quietest(STEP, |_| READY)));
+        chosen.sort_unstable();
+        chosen.dedup();
+        assert_eq!(chosen.len(), 3);
+    }
+
+    #[test]
+    fn a_peer_that_has_lost_transfers_is_left_out_for_a_while_unless_most_have() {
+        let mut carriers = carriers(&[0, STEP, 2 * STEP]);
+        let mut order_at = |open, losers: &[u32]| {
+            losers.iter().for_each(|id| carriers.shun(ValidatorId(*id)));
+            carriers.advance(Height(open), carriers.peers.clone());
+            order(&mut carriers, |_| READY)
+        };
+        assert_eq!(order_at(2, &[1]), [2, 0, 3]);
+        assert_eq!(order_at(3, &[0, 2]), [3, 1, 2, 0]);
+        assert_eq!(order_at(2 + SHUNNED_BLOCKS, &[]), [1, 2, 0, 3]);
     }
 }

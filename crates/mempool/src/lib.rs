@@ -25,7 +25,7 @@ use keyturn_chain::{Committee, Transfer};
 
 pub use ahead::{AHEAD_BLOCKS, Ahead};
 pub use batch_store::{BATCH_LIFE, BatchStore, MAX_WAITING, short};
-pub use carriers::{Carrier, Carriers};
+pub use carriers::{Carrier, Carriers, Prospect};
 pub use controls::Controls;
 pub use drafts::{Draft, Drafts};
 pub use fair::FairQueue;

@@ -50,7 +50,6 @@ impl Simulation {
                 columns: Some(rng.one_of([1, 1, 2, 3, 3, 4])),
                 ticks: Some(rng.one_of([1, 2, 2, 4])),
                 keeps: rng.one_of([None, Some(1), Some(400)]),
-                paced: None,
                 reach: rng.one_of([None, Some(Duration::MAX), Some(Duration::MAX)]),
                 recorded_ahead: (seed.0 % 4 == 3).then_some(1),
                 heavy: (seed.0 % 5 == 2).then_some(true),

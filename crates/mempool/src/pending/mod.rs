@@ -145,11 +145,19 @@ impl Pending {
         losers
     }
 
-    fn all(&self) -> impl Iterator<Item = &Entry> {
+    fn left(&self) -> impl Iterator<Item = &Entry> {
         let sent = self.sent.iter().flat_map(|(_, entries)| entries);
-        let passed = self.passes.iter().flat_map(|it| &it.entries);
+        sent.chain(self.passes.iter().flat_map(|it| &it.entries))
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Entry> {
         let lines = [&self.again, &self.fresh, &self.held_back];
-        lines.into_iter().flat_map(|line| &line.entries).chain(sent).chain(passed)
+        lines.into_iter().flat_map(|line| &line.entries).chain(self.left())
+    }
+
+    /// What is in a batch of this lane, or passed to a peer.
+    pub fn under_way(&self) -> Load {
+        self.left().map(|it| it.load).sum()
     }
 
     /// All that no block has taken yet, and since when the oldest of that waits.

@@ -135,6 +135,23 @@ fn what_no_client_waits_for_is_not_sent_again() {
 }
 
 #[test]
+fn a_rekey_drops_what_its_account_signed_before_wherever_that_is() {
+    let (mut lane, mut others) = (Lane::new(), payments([8, 9]));
+    others.iter_mut().for_each(|it| it.order.sender = AccountId([2; 32]));
+    lane.offer([1]);
+    lane.send();
+    lane.offer([2]);
+    lane.pass();
+    lane.offer([3]);
+    lane.pending.offer(others[..1].to_vec(), lane.arrival(), lane.limits);
+    lane.pending.carry([payments([4]), others[1..].to_vec()].concat(), lane.limits);
+    lane.pending.void(&[AccountId([1; 32])].into());
+    assert_eq!(lane.pending.held().0, Load::of(&others[0]));
+    let (own, carried) = lane.pending.take_for_batch(ALL);
+    assert_eq!([numbers(&own), numbers(&carried)], [[8], [9]]);
+}
+
+#[test]
 fn a_pass_is_owed_by_its_peer_while_a_live_batch_holds_it() {
     let mut lane = Lane::new();
     lane.offer([1, 2, 3]);

@@ -20,9 +20,6 @@ pub struct Tuning {
     pub ticks: Option<u32>,
     /// The bytes of its clients' transfers that a lane sends itself in one tick.
     pub keeps: Option<usize>,
-    /// With `false`, a lane in an overload sends what it has taken at once, and not at an even pace. That
-    /// serves only to compare (journal/credit.md).
-    pub paced: Option<bool>,
     /// The longest round trip to a near peer.
     pub reach: Option<Duration>,
     /// The fewest bytes of batches that are put on disk before a draft names them.

@@ -59,15 +59,19 @@ impl Closed<'_> {
         } else {
             Fate::Timely
         };
-        let waiting: usize = store.waiting_in(lane).map(|batch| batch.bytes() as usize).sum();
+        let waiting = store.waiting_bytes(lane);
         Delivered { arrived: copies * store.carried(lane), under_way: copies * waiting, slowest }
     }
 
-    /// The peers that may be passed transfers, and whether each is far.
+    /// The peers that may be passed transfers, and whether each is far. Each node's list begins after
+    /// itself, so that they try them in different orders.
     pub(super) fn carriers(&self, cx: &Context) -> Vec<(ValidatorId, bool)> {
         let reach = cx.tuning.reach(cx.peers.one_way());
         let is_fit = |id| cx.lane().is_none() || cx.health.is_sound(id);
         let fit = cx.peers.live(self.open).filter(|(id, _)| is_fit(*id));
-        fit.map(|(id, round_trip)| (id, round_trip > reach)).collect()
+        let mut peers = Vec::from_iter(fit.map(|(id, round_trip)| (id, round_trip > reach)));
+        let before = peers.iter().filter(|(id, _)| Some(*id) < cx.lane()).count();
+        peers.rotate_left(before);
+        peers
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keyturn_chain::ValidatorId;
 use keyturn_ledger::Bundle;
-use keyturn_mempool::{Passing, size};
+use keyturn_mempool::{Carrier, Passing, Prospect, size};
 
 use super::{Flow, Tick};
 use crate::Consensus;
@@ -20,16 +20,17 @@ impl Flow {
     /// all, and control messages too.
     pub fn pass(&mut self, next: Tick, cx: &mut Context) {
         let (is_guest, limits) = (cx.lane().is_none(), cx.limits);
-        let is_paced = !is_guest && cx.tuning.paced.unwrap_or(true);
-        self.pending.release(cx.fx.now, self.credit.pace().filter(|_| is_paced));
-        let Some(keeps) = self.keeps(next, cx) else { return };
-        let portion = keeps / PORTIONS_A_BATCH;
+        self.pending.release(cx.fx.now, self.credit.pace());
+        let Some(usual) = self.keeps(next, cx) else { return };
+        let is_full = cx.lane().is_some_and(|lane| !cx.batch_store.has_room(lane, limits));
+        let keeps = if is_full && cx.columns.has_relays() { 1 } else { usual };
+        let portion = usual / PORTIONS_A_BATCH;
         let most = if is_guest { FOLLOWER_PORTION_BYTES } else { portion.max(1) };
-        let most_queued = keeps.max(quick_batch(cx.columns));
+        let most_queued = usual.max(quick_batch(cx.columns));
         // With no relays, a share would fill a thin link for many seconds before any queue shows.
         let quota = match is_guest || cx.columns.has_relays() {
             true => limits.share,
-            false => limits.share.min(keeps * cx.ticks().len()),
+            false => limits.share.min(usual * cx.ticks().len()),
         };
         // The links' queues will show these bytes only at the next call.
         let mut passed = BTreeMap::<ValidatorId, usize>::new();
@@ -45,11 +46,26 @@ impl Flow {
                     false => room,
                 }
             };
-            let is_open = |peer| room_on_link(peer) > 0;
-            // A lane that has fallen silent looks the quietest of all.
-            let has_cut = |peer| cx.batch_store.has_cut(peer, next.cut);
-            let Some((peer, left)) = self.carriers.quietest(quota, is_open, has_cut) else {
-                if self.carriers.quietest(quota, |_| true, has_cut).is_some() {
+            // A pass that misses the cut costs a block, which only a very long batch is worth.
+            let is_forced = !cx.columns.has_relays()
+                || keeps < usual
+                || self.pending.excess(limits.share, limits) > 0;
+            let prospect = |it: &Carrier| {
+                // A peer whose lane is full would decline.
+                let room = limits.lane().saturating_sub(cx.batch_store.waiting_bytes(it.id));
+                let may_miss = time_to_spare(it.id, next, cx) < 2 * LANE_PATIENCE;
+                Prospect {
+                    room: if may_miss && !is_forced { 0 } else { room.min(quota) },
+                    is_too_late: may_miss && it.is_far,
+                    has_cut: cx.batch_store.has_cut(it.id, next.cut),
+                }
+            };
+            let if_open = |it: &Carrier| match room_on_link(it.id) {
+                0 => Prospect { room: 0, ..prospect(it) },
+                _ => prospect(it),
+            };
+            let Some((peer, left)) = self.carriers.quietest(usual, if_open) else {
+                if self.carriers.quietest(usual, prospect).is_some() {
                     cx.fx.reached(cx.fx.now + PASS_RETRY);
                 }
                 return;
@@ -85,20 +101,28 @@ impl Flow {
             }
         }
         let mean = self.credit.usual_block().bytes / (self.carriers.count() + 1);
-        // Where clients choose near nodes, all of one region are busy, and they are the ones that would carry.
-        let near = if cx.columns.has_relays() { self.carriers.near_load() } else { 0 };
-        let usual = mean.max(near) * cx.columns.members();
+        // Where clients choose near nodes, all of one region are busy. A far carrier misses more blocks, so
+        // a lane keeps what its neighbours have too, as long as its link sends that within a leader's patience.
+        let near = self.carriers.near_load().min(3 * quick_batch(cx.columns));
+        let usual = mean.max(if cx.columns.has_relays() { near } else { 0 }) * cx.columns.members();
         Some(cx.tuning.keeps(cx.columns, usual, next.part).min(cx.limits.share))
     }
 }
 
-/// What is passed to `peer` now is for the block after the lane's last cut, unless it cannot be there and
-/// verified by the peer's cut for that.
+fn round_trip(peer: ValidatorId, cx: &Context) -> Duration {
+    cx.peers.validator(peer).map_or(Duration::ZERO, |link| link.round_trip)
+}
+
+/// How long `peer` has before its cut to verify what is passed to it now.
+fn time_to_spare(peer: ValidatorId, next: Tick, cx: &Context) -> Duration {
+    let arrives = cx.fx.now + round_trip(peer, cx) / 2;
+    next.cuts_at.map_or(Duration::MAX, |time| time.saturating_sub(arrives))
+}
+
+/// What is passed to `peer` now is for the block after the lane's last cut, unless it is too late for that.
 fn passing(peer: ValidatorId, next: Tick, cx: &Context) -> Passing {
-    let (now, block) = (cx.fx.now, cx.pacemaker.block);
-    let round_trip = cx.peers.validator(peer).map_or(Duration::ZERO, |link| link.round_trip);
-    let is_too_late = next.cuts_at.is_some_and(|time| now + round_trip / 2 + LANE_PATIENCE > time);
-    let late_blocks = u64::from(is_too_late) + round_trip.div_duration_f64(block) as u64;
+    let on_the_way = round_trip(peer, cx).div_duration_f64(cx.pacemaker.block) as u64;
+    let late_blocks = u64::from(time_to_spare(peer, next, cx) < LANE_PATIENCE) + on_the_way;
     Passing {
         peer,
         left_at: cx.core.height(),
