@@ -90,15 +90,7 @@ fn a_lane_on_a_thin_uplink_regains_its_rate_after_a_burst() {
 }
 
 #[test]
-fn a_far_lane_on_a_thin_link_usually_regains_its_rate_after_a_burst() {
-    let rates = (1..=64).chain([97, 107]).map(|seed| rate_after_a_burst(seed, FAR));
-    let low = Vec::from_iter(rates.filter(|rate| *rate < 38.0));
-    assert!(low.len() <= 1 && low.iter().all(|rate| *rate >= 37.0), "of 40, {low:?} settled");
-}
-
-#[test]
-#[should_panic(expected = "of 40 a second")]
-fn known_limit_a_far_lane_on_a_thin_link_always_regains_its_rate_after_a_burst() {
+fn a_far_lane_on_a_thin_link_always_regains_its_rate_after_a_burst() {
     for seed in (1..=64).chain([97, 107]) {
         let rate = rate_after_a_burst(seed, FAR);
         assert!(rate >= 38.0, "of 40 a second, {rate} settled with seed {seed}");

@@ -187,13 +187,11 @@ impl Credit {
         let own = recent.taken_in(wait, |it| it.own);
         self.of_own.steer(slack, own, self.of_all.load().times(share.max(0.25)));
 
-        let written = recent.taken_in(recent.least_wait(), |it| Load {
-            bytes: it.delivered.arrived,
-            ..Load::default()
-        });
-        let carried = written.max(all_in(recent.least_wait()).times(share * place.copies as f64));
-        self.uplink.note_block(block.delivered, place.least_window.max(2 * carried.bytes));
+        let written = recent.written();
+        let by_weight = all_in(recent.least_wait()).times(share * place.copies as f64);
+        let least = place.least_window.max(2 * by_weight.bytes);
+        self.uplink.note_block(block.delivered, written, least);
         self.grant.is_working_off =
-            block.longest_wait > recent.least_wait() && own.bytes > 0 && written.bytes > 0;
+            block.longest_wait > recent.least_wait() && own.bytes > 0 && written > 0;
     }
 }

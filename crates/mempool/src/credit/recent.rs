@@ -10,7 +10,7 @@ pub const WAIT: Duration = Duration::from_millis(1750);
 
 #[derive(Debug, Default)]
 pub struct Recent {
-    /// The blocks of one wait, each with the time that it took. A halt counts as one wait.
+    /// The blocks of one wait, each with the time that it took.
     blocks: VecDeque<(Duration, Taken)>,
     block_time: Duration,
     /// How long the last light blocks took.
@@ -25,7 +25,7 @@ impl Recent {
             self.unloaded.rotate_left(1);
             self.unloaded[2] = took;
         }
-        self.blocks.push_back((took.min(self.allowed_wait()), block));
+        self.blocks.push_back((took, block));
         let count = self.least_wait().div_duration_f64(block_time).ceil() as usize;
         self.blocks.drain(..self.blocks.len().saturating_sub(count));
     }
@@ -54,11 +54,15 @@ impl Recent {
         self.least_wait().max(3 * self.unloaded_block())
     }
 
+    /// How long each took, the newest first. A halt shows no rate, and counts as one wait.
+    fn cycles(&self) -> impl Iterator<Item = Duration> {
+        self.blocks.iter().rev().map(|(took, _)| self.allowed_wait().min(*took))
+    }
+
     /// How long they took together. Blocks that come sooner than a block time apart make up for a late one,
     /// and show no higher rate.
-    pub fn took(&self) -> Duration {
-        let took: Duration = self.blocks.iter().map(|(took, _)| *took).sum();
-        took.max(self.block_time * self.blocks.len() as u32)
+    fn took(&self) -> Duration {
+        self.cycles().sum::<Duration>().max(self.block_time * self.blocks.len() as u32)
     }
 
     /// The mean time from one to the next.
@@ -70,10 +74,18 @@ impl Recent {
     /// batches out. The last blocks show a rise soonest, and the mean keeps one quick block from hiding it.
     pub fn wait(&self) -> Duration {
         let left_out = |it: &Taken| usize::from(it.has_leftovers);
-        let last = self.blocks.iter().rev().take(2 + self.last().map_or(0, left_out));
+        let last = self.cycles().take(2 + self.last().map_or(0, left_out));
         let more = self.newest_first().map(left_out).sum::<usize>() as f64;
         let mean = self.cycle().mul_f64(2.0 + more / self.blocks.len().max(1) as f64);
-        mean.max(last.map(|(took, _)| *took).sum())
+        mean.max(last.sum())
+    }
+
+    /// What this node's links carry in the least wait. They may be what has made a block very slow, so all
+    /// of its time counts.
+    pub fn written(&self) -> usize {
+        let took = self.took().max(self.blocks.iter().map(|(took, _)| *took).sum());
+        let arrived: usize = self.newest_first().map(|it| it.delivered.arrived).sum();
+        (arrived as f64 * self.least_wait().div_duration_f64(took)) as usize
     }
 
     /// What blocks take in that `time`, of the part that `of` picks.

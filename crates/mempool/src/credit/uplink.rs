@@ -87,7 +87,8 @@ impl Uplink {
         }
     }
 
-    pub(super) fn note_block(&mut self, delivered: Delivered, earned: usize) {
+    /// The links have lately `carried` so much in one wait, and sound ones may have `least` under way.
+    pub(super) fn note_block(&mut self, delivered: Delivered, carried: usize, least: usize) {
         let Delivered { arrived, under_way, slowest } = delivered;
         let (window, queues) = (self.window(), std::mem::take(&mut self.queues));
         // A narrow window fits into the kernel's buffers, where no queue shows. But losses that go on with
@@ -100,8 +101,11 @@ impl Uplink {
         let have_lost = slowest == Fate::Lost && is_suspect && self.suspect_for > 0;
         let is_draining = self.ceiling.is_some_and(|it| it.draining_for > 0);
         self.ceiling = if queues == Queues::Clogged || (have_lost && !is_draining) {
-            // What has expired was under way too.
-            let bytes = LEAST_BYTES.max(window.min(self.under_way.max(arrived + under_way)) / 2);
+            // What has expired was under way too. A far lane loses batches by its distance alone, and half
+            // of the little that it has under way would then be less than its links are known to carry.
+            let known = if queues == Queues::Clogged { 0 } else { 2 * carried };
+            let used = self.under_way.max(arrived + under_way).max(known);
+            let bytes = LEAST_BYTES.max(window.min(used) / 2);
             Some(Ceiling { bytes, draining_for: if under_way > 0 { BATCH_LIFE } else { 0 } })
         } else {
             let growth = match self.is_late || slowest == Fate::Late {
@@ -114,7 +118,8 @@ impl Uplink {
                 draining_for: draining_for.saturating_sub(1),
             })
         };
-        (self.earned, self.under_way, self.is_late) = (earned, under_way, slowest != Fate::Timely);
+        self.earned = least.max(2 * carried);
+        (self.under_way, self.is_late) = (under_way, slowest != Fate::Timely);
     }
 
     pub fn under_way(&self) -> usize {
@@ -147,7 +152,7 @@ mod tests {
 
     /// Ends a height at which so many bytes `arrived`, and gives the room of the next.
     fn commit(uplink: &mut Uplink, arrived: usize, slowest: Fate) -> usize {
-        uplink.note_block(Delivered { arrived, under_way: 0, slowest }, 2 * arrived);
+        uplink.note_block(Delivered { arrived, under_way: 0, slowest }, arrived, 0);
         uplink.room()
     }
 
@@ -176,7 +181,7 @@ mod tests {
         let lost = Delivered { arrived: 0, under_way: FIRST_BYTES, slowest: Fate::Lost };
         let windows = [(); 4].map(|()| {
             uplink.observe(true, false);
-            uplink.note_block(lost, 0);
+            uplink.note_block(lost, 0, 0);
             FIRST_BYTES / uplink.window()
         });
         assert_eq!(windows, [2, 2, 2, 4]);
@@ -188,6 +193,15 @@ mod tests {
         uplink.note_sent(FIRST_BYTES);
         uplink.observe(true, false);
         assert_eq!(commit(&mut uplink, 0, Fate::Lost), FIRST_BYTES / 2);
+    }
+
+    #[test]
+    fn a_loss_with_little_under_way_leaves_room_for_what_the_links_have_carried() {
+        let (mut uplink, carried) = (Uplink::default(), FIRST_BYTES / 4);
+        uplink.observe(true, false);
+        let lost = Delivered { arrived: 0, under_way: LEAST_BYTES, slowest: Fate::Lost };
+        uplink.note_block(lost, carried, 0);
+        assert_eq!(uplink.window(), carried);
     }
 
     #[test]
