@@ -91,10 +91,14 @@ fn a_lane_on_a_thin_uplink_regains_its_rate_after_a_burst() {
 
 #[test]
 fn a_far_lane_on_a_thin_link_always_regains_its_rate_after_a_burst() {
-    for seed in (1..=64).chain([97, 107]) {
-        let rate = rate_after_a_burst(seed, FAR);
+    let check = |seed: &u64| {
+        let rate = rate_after_a_burst(*seed, FAR);
         assert!(rate >= 38.0, "of 40 a second, {rate} settled with seed {seed}");
-    }
+    };
+    let seeds = Vec::from_iter((1..=64).chain([97, 107]));
+    std::thread::scope(|scope| {
+        seeds.chunks(11).for_each(|some| _ = scope.spawn(|| some.iter().for_each(check)));
+    });
 }
 
 #[test]
