@@ -67,8 +67,8 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [scrub](scrub.md) | A node reads its disk back in the background |
 | [storage](storage.md), [indexes](indexes.md) | Files that are written once, and no key-value store |
 | [fair-queue](fair-queue.md) | One rule for the shares of lanes, clients and guests |
-| [credit](credit.md) | A node refuses only at entry, and sends a transfer again only when its batch is dead |
-| [one-budget](one-budget.md) | All lanes share one budget that follows the chain's wait, and pass only to peers with room |
+| [credit](credit.md) | A node holds what blocks take from it in one wait, and sends a transfer again only when its batch is dead |
+| [one-budget](one-budget.md) | A node passes only to peers with room. One budget for all lanes was simpler than the credit, and lost on thin links |
 | [cliff](cliff.md) | A slow block is no overload, and in an overload a lane spends its credit at an even pace |
 | [overload](overload.md) | Why an overload collapsed, and why batches expired in one |
 | [serving](serving.md) | Guides into bodies, pushed statement pages, and queues in which payments pass reads |

@@ -30,7 +30,7 @@ So bursts made blocks slow, slow blocks kept the credit low, and the low credit 
 | A peer's passes go again | A block after they were due | When its link closes, or it has missed a cut and its votes |
 
 Pacing costs a payment nothing. What is admitted after one commit is too late for the next draft anyway, and has a whole block's time until the one after.
-`paced = false` turns it off, to compare.
+`paced = false` turned it off, to compare.
 
 ## Figures
 

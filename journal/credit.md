@@ -92,4 +92,4 @@ Blocks came to repeat a pattern of three, such as 26, 28 and 2 payments, so we l
 After a loss, the ceiling became half of what had arrived or was still under way, which left out what had just expired. A block that held nothing of the lane so cut the ceiling from 2.7 MB to 75 KB, and that took 16 blocks to mend.
 It now counts what has expired. The median fell before that change, probably since less of the burst is still left at 15 s.
 
-**That did not remove the whole fault.** Once later changes to the cycle had moved the draws, seed 21 settled 37.4 a second, as the only one of 66 under 38. Its cause is not traced, so the strict story is an expected failure again.
+**That did not remove the whole fault.** Once later changes to the cycle had moved the draws, seed 21 settled 37.4 a second, as the only one of 66 under 38. [The cause](one-budget.md#the-far-lane) was found later.

@@ -1,7 +1,9 @@
 # One budget for all lanes
 
 **Problem.** On 150 machines of four cores, an overload kept the chain's rate, but accepted payments waited 8 s. Each node took 16 MB on trust, and judged an overload by its own waits, so a node with longer ways lost its credit first.
-Of credit transfers, which all enter in one region, 16 to 33% were passed and declined. [The credit](credit.md) had also grown [a remedy for each fault](cliff.md). f36c8013 is the last commit that was measured with those.
+Of credit transfers, which all enter in one region, 16 to 33% were passed and declined. [The credit](credit.md) had also grown [a remedy for each fault](cliff.md).
+
+**The budget was built and removed again.** It is in the commit "Share one budget among the lanes, and pass only to peers with room". The changes to passing and to the far lane stay.
 
 All figures here are of `keyturn-lab predict`, one run each. **None of this has run on separate machines.**
 
@@ -16,7 +18,7 @@ All figures here are of `keyturn-lab predict`, one run each. **None of this has 
 | A lane that does not keep up | The same rule, on the wait of what it has not sent, gives a second budget that caps its credit |
 | Pacing | For one wait after the lanes have held three quarters of the budget |
 
-That replaces the two states of pressure and their five ways in and out, the two rates, the second credit, the case of a halt, and the cap by a narrow window. The switch `paced` is gone, since pacing had [gained 18%](cliff.md#figures) where links are the limit.
+That replaced the two states of pressure and their five ways in and out, the two rates, the second credit, the case of a halt, and the cap by a narrow window. The switch `paced` is gone, since pacing had [gained 18%](cliff.md#figures) where links are the limit.
 
 | Lattice accounts, seed 1 | Receipts a second: before; now | Held, p99 in s: before; now | Normal after, s |
 |---|---|---|---|
@@ -24,6 +26,9 @@ That replaces the two states of pressure and their five ways in and out, the two
 | `overload --validators 6 --rate 14000 --seconds 8` | 3,814; 4,602 | 3.7; 3.1 | 4; 3 |
 
 **So the rule is simpler, and in these runs little better.** Seeds differ by more: seed 2 of the first row has 5,905 and 2.7 s.
+
+**It lost on thin links.** With ten validators on 5 Mbit/s and 24 seeds, 44 to 1,591 payments of a burst of 3,500 stayed unanswered, against 442 to 1,336 before. So `on_thin_links_half_of_a_burst_always_settles_within_half_a_minute` failed, with 1,847 to 1,971.
+We did not find the cause. Neither a cap by the narrow window nor pacing a slow lane mended it, and the two together broke the far lane again.
 
 **What stands in the way of 2.5 s.** The wait that we report counts from when a payment was due. The client serves its oldest first, so in a lasting overload each accepted payment has first waited there for nearly all of its sender's patience.
 That is 2 s in these runs and 5 s on the machines, and no rule in a node can shorten it. Serving the newest first would, but it starves old payments, so we did not build it.
@@ -46,7 +51,7 @@ With only its weight's share on trust, a light node of an idle network refused m
 A busy node passed to the near peer with the quietest lane. Where a whole region is busy, that peer's lane was full too, and all nodes chose the same one.
 A pass now skips a lane that is seen to be full. Loads count in coarse steps, with distance as one step, and each node tries equal peers in its own order. A pass that may miss the cut is made only for what exceeds a lane's share of a block.
 
-The first column stands for credit transfers: `power-cut --near --accounts lattice --rate 6500 --cores 4 --seconds 8 --crowded 15`. The second is [the gateways' run](cliff.md#gateways-nodes-passed-to-each-other). Lists are by seed.
+The first column stands for credit transfers: `power-cut --near --accounts lattice --rate 6500 --cores 4 --seconds 8 --crowded 15`. The second is [the gateways' run](cliff.md#gateways-nodes-passed-to-each-other). Lists are by seed, and the last two rows ran beside the budget.
 
 | A lane keeps in a tick | Missed a block; sent again, % | Gateways: missed a block, % |
 |---|---|---|
@@ -61,4 +66,4 @@ The p99 of the first run says nothing: it is 1.6 to 2.5 s with either of the las
 ## The far lane
 
 [That lane](credit.md#a-far-lane-on-a-thin-link) loses a batch about every tenth block by its distance alone, while it uses a fifth of its window. Each loss cut the ceiling to half of what was under way, which is half of what the load needs, and it grew back by an eighth a block.
-A loss now leaves at least what the links have carried in one wait, or half the window if that is less. Of 66 seeds, three settled under 38 a second just before this change, the worst 31.1. With it none settles under 40.0.
+A loss now leaves at least what the links have carried in one wait, or half the window if that is less. Of 66 seeds, three settled under 38 a second just before this change, the worst 31.1. With it none settles under 40.0. Both figures are beside the budget. Without that, all 66 reach 38 too.

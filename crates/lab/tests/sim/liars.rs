@@ -131,8 +131,7 @@ fn answers_that_nobody_asked_for_cost_little() {
 #[test]
 fn a_lane_that_is_always_a_block_behind_does_not_delay_proposals() {
     let mean_wait = |lies: bool| {
-        // One message that is late by chance would outweigh all that the lane could do.
-        let mut network = crate::running_with(1, Setup { outliers: false, ..Setup::new(7) });
+        let mut network = running(1, 7);
         network.corrupt(0, []);
         let sent = tap(&mut network);
         let payment = network.pay_at(1);

@@ -30,13 +30,19 @@ impl Load {
         }
     }
 
+    /// What comes in a second, if this comes in `time`.
+    pub fn a_second_of(self, time: Duration) -> Self {
+        self.times(time.as_secs_f64().recip())
+    }
+
     /// The larger of the two in each measure.
     pub fn max(self, other: Self) -> Self {
         Self { bytes: self.bytes.max(other.bytes), work: self.work.max(other.work) }
     }
 
-    pub fn min(self, other: Self) -> Self {
-        Self { bytes: self.bytes.min(other.bytes), work: self.work.min(other.work) }
+    pub fn saturating_sub(self, other: Self) -> Self {
+        let bytes = self.bytes.saturating_sub(other.bytes);
+        Self { bytes, work: self.work.saturating_sub(other.work) }
     }
 
     /// The part of `whole` that this is, in the measure in which that is most.

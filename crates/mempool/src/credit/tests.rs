@@ -1,154 +1,138 @@
 use super::*;
 
 const BLOCK: Duration = Duration::from_millis(500);
-const LANES: usize = 100;
-const PLACE: Place = Place {
-    block_time: BLOCK,
-    block_bytes: 3400 * 20_000,
-    cores: 4,
-    lanes: LANES,
-    share: Some(0.01),
-    copies: 20,
-    least_window: 0,
-};
+const PLACE: Place =
+    Place { block_time: BLOCK, lanes: 100, share: 0.01, copies: 20, least_window: 0 };
 
 /// So many lattice payments.
 fn load(count: usize) -> Load {
     Load { bytes: 3400 * count, work: Duration::from_micros(72) * count as u32 }
 }
 
+#[derive(Default)]
 struct Node {
     credit: Credit,
     now: Duration,
 }
 
 impl Node {
-    fn idle() -> Self {
-        let mut node = Self { credit: Credit::default(), now: Duration::ZERO };
-        (0..5).for_each(|_| node.commit(BLOCK, 0, 0));
-        node
-    }
-
     fn room(&self) -> usize {
-        (1.0 / load(1).part_of(self.credit.grant().credit)).round() as usize
+        let (credit, each) = (self.credit.grant(self.now).credit, load(1000));
+        (credit.bytes / 3400).min((1000.0 * credit.work.div_duration_f64(each.work)) as usize)
     }
 
-    fn budget(&self) -> usize {
-        (1.0 / load(1).part_of(self.credit.of_all.load())).round() as usize
-    }
-
-    fn taken(&mut self, took: Duration, own: usize, others: usize) -> Taken {
+    /// A block that `took` so long takes `own` of the `held` payments, and `others` of other nodes.
+    fn commit(&mut self, took: Duration, (held, own): (usize, usize), others: usize) {
         self.now += took;
-        Taken {
-            at: self.now,
-            own: load(own),
-            all: Some(load(own + others)),
-            held: load(2 * own),
-            longest_wait: 2 * took,
-            unsent_wait: Duration::ZERO,
+        let longest_wait = took.mul_f64(held as f64 / own.max(1) as f64);
+        let (all, own, held) = (load(own + others), load(own), load(held));
+        let delivered = Delivered { arrived: own.bytes, ..Delivered::default() };
+        let (at, unsent_wait, waiting) = (self.now, longest_wait / 2, Some(all));
+        let taken = Taken {
+            at,
+            own,
+            all,
+            held,
+            longest_wait,
+            unsent_wait,
+            waiting,
             has_leftovers: false,
-            delivered: Delivered { arrived: load(own).bytes, ..Delivered::default() },
+            delivered,
+        };
+        self.credit.note_block(taken, PLACE);
+    }
+
+    /// Clients would fill any credit. Returns what it holds in the end.
+    fn overload(&mut self, took: Duration, most: usize, others: usize) -> usize {
+        for _ in 0..30 {
+            self.commit(took, (self.room(), most.min(self.room() / 2)), others);
         }
-    }
-
-    /// As much as the block holds is waiting for the next.
-    fn note(&mut self, block: Taken) {
-        let waiting = block.all.unwrap_or_default();
-        self.credit.note_block(block, waiting, PLACE);
-        self.credit.note_under_way(block.own, waiting);
-    }
-
-    /// A block that `took` so long has `own` payments of this node, and `others` of other nodes.
-    fn commit(&mut self, took: Duration, own: usize, others: usize) {
-        let block = self.taken(took, own, others);
-        self.note(block);
-    }
-
-    /// Clients fill any budget, and the chain carries `rate` payments a second. This node has the given
-    /// `part` of them. Returns how long payments wait in the end.
-    fn overload(&mut self, rate: f64, part: f64) -> f64 {
-        for _ in 0..60 {
-            let all = self.budget() / 2;
-            let own = (all as f64 * part) as usize;
-            self.commit(BLOCK.max(Duration::from_secs_f64(all as f64 / rate)), own, all - own);
-        }
-        self.budget() as f64 / rate
+        self.room()
     }
 }
 
 #[test]
-fn an_overloaded_network_holds_what_it_carries_in_one_wait_whatever_it_was_trusted_with() {
-    for rate in [4000.0, 12_000.0, 50_000.0] {
-        let wait = Node::idle().overload(rate, 0.0);
-        assert!((wait / WAIT.as_secs_f64() - 1.0).abs() < 0.05, "{wait} s at {rate}");
-    }
+fn an_overloaded_node_holds_what_blocks_take_from_it_in_one_wait() {
+    assert_eq!(Node::default().overload(BLOCK, 300, 5000), 900);
+    let held = Node::default().overload(3 * BLOCK / 2, 300, 5000);
+    assert!((799..=800).contains(&held), "{held}");
 }
 
 #[test]
-fn a_node_of_an_idle_network_takes_a_burst_and_then_what_the_others_leave() {
-    let mut node = Node::idle();
-    assert_eq!(node.room(), 1500);
-    node.credit.note_under_way(load(200), load(200));
-    assert_eq!(node.room(), 5000);
-    node.credit.note_under_way(load(200), load(200 * LANES));
-    assert_eq!(LANES * node.room(), 20_000);
+fn a_node_keeps_its_weights_share_however_little_it_has_used() {
+    let mut node = Node::default();
+    (0..10).for_each(|_| node.commit(BLOCK, (50, 1), 9999));
+    assert_eq!(node.room(), 3 * 100);
 }
 
 #[test]
-fn in_an_overload_a_busy_node_keeps_its_part_and_a_quiet_one_its_weights_share() {
-    for (part, kept) in [(0.2, 0.2), (0.0001, 0.01)] {
-        let mut node = Node::idle();
-        node.overload(12_000.0, part);
-        assert!((node.room() as f64 / node.budget() as f64 / kept - 1.0).abs() < 0.01);
-    }
+fn what_other_nodes_leave_goes_to_a_busy_one_within_seconds() {
+    let mut node = Node::default();
+    node.overload(BLOCK, 100, 5000);
+    let blocks = (1..30).find(|_| {
+        node.commit(BLOCK, (node.room(), node.room().min(5000)), 0);
+        node.room() >= 10_000
+    });
+    assert!(blocks.is_some_and(|count| count <= 10), "{blocks:?}");
 }
 
 #[test]
-fn a_node_whose_lane_does_not_keep_up_holds_what_blocks_take_from_it_in_one_wait() {
-    let mut node = Node::idle();
-    for _ in 0..10 {
-        let block = node.taken(BLOCK, 20, 0);
-        node.note(Taken { held: load(node.room()), unsent_wait: 2 * WAIT, ..block });
-    }
-    assert_eq!(node.room(), 70);
-    (0..20).for_each(|_| node.commit(BLOCK, 20, 0));
-    assert_eq!(node.room(), 5000);
+fn blocks_that_are_slow_at_any_load_leave_a_node_its_credit() {
+    let mut node = Node::default();
+    (0..4).for_each(|_| node.commit(3 * BLOCK, (0, 0), 0));
+    (0..30).for_each(|_| node.commit(3 * BLOCK, (1000, 500), 0));
+    assert!(node.room() > 1000, "{}", node.room());
 }
 
 #[test]
-fn blocks_that_are_slow_at_any_load_leave_the_network_its_budget() {
-    let mut node = Node::idle();
-    (0..10).for_each(|_| node.commit(3 * BLOCK, 0, 0));
-    (0..30).for_each(|_| node.commit(3 * BLOCK, 500, 5000));
-    assert!(node.budget() >= 20_000, "{}", node.budget());
-}
-
-#[test]
-fn a_slow_block_or_a_halt_leaves_room_for_the_usual_load() {
-    for took in [3 * BLOCK, 60 * BLOCK] {
-        let mut node = Node::idle();
-        (0..10).for_each(|_| node.commit(BLOCK, 600, 5400));
-        node.commit(took, 600, 5400);
-        node.commit(BLOCK, 1200, 10_800);
-        assert!(node.room() > 2 * 600, "{}", node.room());
-    }
+fn in_a_halt_a_node_takes_only_what_it_has_earned() {
+    let mut node = Node::default();
+    (0..4).for_each(|_| node.commit(BLOCK, (200, 100), 5900));
+    node.now += 4 * BLOCK;
+    assert_eq!(node.room(), 300);
 }
 
 #[test]
 fn an_overload_leaves_no_trace() {
-    let [mut calm, mut tried] = [(); 2].map(|()| Node::idle());
-    tried.overload(8000.0, 0.1);
-    assert!(tried.credit.pace().is_some());
+    let [mut calm, mut tried] = [(); 2].map(|()| Node::default());
+    tried.overload(3 * BLOCK, 300, 20_000);
     for node in [&mut calm, &mut tried] {
-        (0..10).for_each(|_| node.commit(BLOCK, 100, 2700));
+        (0..8).for_each(|_| node.commit(BLOCK, (200, 100), 3000));
     }
-    assert_eq!((tried.credit.grant(), tried.credit.pace()), (calm.credit.grant(), None));
+    assert_eq!(calm.credit.grant(calm.now), tried.credit.grant(tried.now));
 }
 
 #[test]
-fn a_validator_that_is_behind_takes_only_its_weights_share() {
-    let mut node = Node::idle();
-    let block = node.taken(BLOCK, 100, 0);
-    node.note(Taken { all: None, ..block });
-    assert_eq!(node.room(), 200);
+fn an_idle_node_of_a_busy_network_takes_a_fifth_of_its_traffic_at_once() {
+    let mut node = Node::default();
+    (0..4).for_each(|_| node.commit(BLOCK, (0, 0), 6000));
+    assert!(node.room() > 12_000 / 5, "{}", node.room());
+}
+
+#[test]
+fn slow_blocks_are_no_overload_while_payments_come_no_faster_than_before() {
+    for (factor, is_overload) in [(1.0, false), (2.0, true)] {
+        let mut node = Node::default();
+        (0..10).for_each(|_| node.commit(BLOCK, (120, 60), 5940));
+        let (calm, now) = (node.room(), node.now + 3 * BLOCK);
+        node.credit.note_waiting(now, load(4 * 6000).times(factor), true);
+        assert_eq!((node.room() < calm, node.credit.pace().is_some()), (is_overload, is_overload));
+    }
+}
+
+#[test]
+fn a_validator_that_comes_back_takes_nothing_on_trust_until_the_others_have_room() {
+    let mut node = Node::default();
+    node.commit(BLOCK, (0, 0), 6000);
+    let live = node.credit.blocks[0];
+    node.credit.note_block(Taken { waiting: None, ..live }, PLACE);
+    let mut is_paced_beside = |waiting| {
+        for _ in 0..10 {
+            node.now += BLOCK;
+            let block = Taken { at: node.now, waiting: Some(load(waiting)), ..live };
+            node.credit.note_block(block, PLACE);
+        }
+        node.credit.pace().is_some()
+    };
+    assert_eq!([is_paced_beside(18_000), is_paced_beside(12_000)], [true, false]);
 }

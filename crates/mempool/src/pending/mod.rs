@@ -145,19 +145,11 @@ impl Pending {
         losers
     }
 
-    fn left(&self) -> impl Iterator<Item = &Entry> {
-        let sent = self.sent.iter().flat_map(|(_, entries)| entries);
-        sent.chain(self.passes.iter().flat_map(|it| &it.entries))
-    }
-
     fn all(&self) -> impl Iterator<Item = &Entry> {
+        let sent = self.sent.iter().flat_map(|(_, entries)| entries);
+        let passed = self.passes.iter().flat_map(|it| &it.entries);
         let lines = [&self.again, &self.fresh, &self.held_back];
-        lines.into_iter().flat_map(|line| &line.entries).chain(self.left())
-    }
-
-    /// What is in a batch of this lane, or passed to a peer.
-    pub fn under_way(&self) -> Load {
-        self.left().map(|it| it.load).sum()
+        lines.into_iter().flat_map(|line| &line.entries).chain(sent).chain(passed)
     }
 
     /// All that no block has taken yet, and since when the oldest of that waits.

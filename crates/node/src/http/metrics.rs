@@ -172,7 +172,7 @@ impl Scrape {
         self.add("batches_pulled", "Batches that the node had to ask for", &seen.pulled_batches);
         self.add(
             "overloaded_blocks",
-            "Blocks after which the node paced its lane, since all lanes together held most of what they may",
+            "Blocks after which the node took no payments on trust, since it saw an overload or was behind",
             &seen.overloaded_blocks,
         );
         self.add(

@@ -117,7 +117,7 @@ pub enum Event {
     Pulled(usize),
     /// What has become of this node's clients' payments at a height.
     Paid(Tally),
-    /// A height has ended in an overload, in which the lanes held most of what they may.
+    /// A height has ended in an overload, so this node takes only what it has earned.
     Overloaded,
     /// A peer sent something that no honest node sends. The shell may close the link.
     Misbehaved(Peer, &'static str),

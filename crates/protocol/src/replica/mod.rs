@@ -469,7 +469,7 @@ impl Replica {
             follows,
             stranded: follows && !self.cx.peers.validators().any(|(_, link)| link.voting),
             backlogged: self.cx.is_backlogged(),
-            credit: self.flow.grant(),
+            credit: self.flow.grant(self.cx.fx.now),
             is_live: self.cx.core.is_live(),
             record_lost: self.cx.core.is_record_lost(),
             seat_id: self.cx.core.seat_id(),

@@ -34,8 +34,6 @@ pub struct Flow {
     pending: Pending,
     carriers: Carriers,
     guest: GuestPace,
-    /// The height of the lane's last cut.
-    cut: Height,
     /// The bytes that peers have passed, and that are still being verified.
     reserved: usize,
     /// After one of its batches has expired: how many blocks must yet take others, to show that the lane
@@ -60,12 +58,11 @@ impl Flow {
     /// Takes what this node's clients send, or `again` what has had no outcome for some blocks.
     pub fn offer(&mut self, Bundle { controls, transfers }: Bundle, again: bool, cx: &Context) {
         self.controls.add(controls, cx.limits);
-        let came = arrival(self.cut, cx);
         if again && !transfers.is_empty() {
-            let losers = self.pending.remind(transfers, came, cx.limits);
+            let losers = self.pending.remind(transfers, arrival(cx), cx.limits);
             losers.into_iter().for_each(|peer| self.carriers.shun(peer));
         } else {
-            self.pending.offer(transfers, came, cx.limits);
+            self.pending.offer(transfers, arrival(cx), cx.limits);
         }
     }
 
@@ -139,27 +136,35 @@ impl Flow {
         };
         self.reserved = 0;
         self.was_held_up = closed.took > stall_after(cx.pacemaker.block);
+        // A block that sync has brought says nothing of the others, who are taken to go on as before.
+        let all = match committed {
+            Some(_) => Load { bytes: store.last_block_bytes, work: store.last_block_cost },
+            None => self.credit.usual_block(),
+        };
         let at = cx.fx.now;
         let [longest_wait, unsent_wait] = [oldest, self.pending.unsent_since()]
             .map(|since| since.map_or(Duration::ZERO, |since| at.saturating_sub(since)));
-        let all = Load { bytes: store.last_block_bytes, work: store.last_block_cost };
+        let waiting = committed.and(cx.lane()).map(|_| all + waiting(cx));
+        let has_leftovers = closed.has_leftovers(cx);
+        if let Some(waiting) = waiting {
+            self.credit.note_waiting(at, waiting, has_leftovers || cx.is_backlogged());
+        }
+        let own = settled.taken;
         let taken = Taken {
             at,
-            own: settled.taken,
-            all: committed.map(|_| all),
+            own,
+            all,
             held,
             longest_wait,
             unsent_wait,
-            has_leftovers: closed.has_leftovers(cx),
+            waiting,
+            has_leftovers,
             delivered,
         };
-        let total = committee.total_weight().0 as f64;
         let place = Place {
             block_time: cx.pacemaker.block,
-            block_bytes: cx.limits.block,
-            cores: cx.tuning.cores.map_or(1, u32::from),
             lanes: committee.members.len(),
-            share: cx.lane().map(|lane| committee.weight_of([lane]).0 as f64 / total),
+            share: committee.weight_of(cx.lane()).0 as f64 / committee.total_weight().0 as f64,
             copies: cx.lane().map_or(1, |_| cx.columns.length()),
             // A relay writes far more for its column than any lane may, so a lane's own limit is enough.
             least_window: match cx.columns.has_relays() && cx.lane().is_some() {
@@ -167,9 +172,7 @@ impl Flow {
                 false => 0,
             },
         };
-        let waiting = waiting(cx);
-        self.credit.note_block(taken, waiting, place);
-        self.credit.note_under_way(self.pending.under_way(), waiting);
+        self.credit.note_block(taken, place);
         if settled.tally != Tally::default() {
             cx.fx.event(Event::Paid(settled.tally));
         }
@@ -180,13 +183,10 @@ impl Flow {
 
     /// Each tick leaves a queue for a moment, so only one that lasts counts.
     pub fn observe_links(&mut self, committee: &Committee, cut: Height, cx: &Context) {
-        self.cut = cut;
         let lately = cx.fx.now.saturating_sub(overdue_after(cx.pacemaker.block) / 2);
         let (is_backed_up, is_overdue) = queues::observe(lately, committee, cut, cx);
         self.credit.uplink.observe(is_backed_up, is_overdue);
-        if cx.lane().is_some() {
-            self.credit.note_under_way(self.pending.under_way(), waiting(cx));
-        }
+        self.credit.note_waiting(cx.fx.now, waiting(cx), cx.is_backlogged());
     }
 
     /// The next batch of transfers, which may be empty.
@@ -217,15 +217,14 @@ impl Flow {
         }
     }
 
-    pub fn grant(&self) -> Grant {
-        self.credit.grant()
+    pub fn grant(&self, now: Duration) -> Grant {
+        self.credit.grant(now)
     }
 }
 
-/// The lane's last cut was for the height `cut`.
-fn arrival(cut: Height, cx: &Context) -> Arrival {
+fn arrival(cx: &Context) -> Arrival {
     let is_after_cut = cx.fx.now + cx.lead > cx.pacemaker.due;
-    Arrival { at: cx.fx.now, due: cut.next().max(cx.core.height() + u64::from(is_after_cut)) }
+    Arrival { at: cx.fx.now, due: cx.core.height() + u64::from(is_after_cut) }
 }
 
 /// The batches of all lanes that wait for a block, but for those that leaders would leave out.

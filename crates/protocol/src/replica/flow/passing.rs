@@ -20,7 +20,7 @@ impl Flow {
     /// all, and control messages too.
     pub fn pass(&mut self, next: Tick, cx: &mut Context) {
         let (is_guest, limits) = (cx.lane().is_none(), cx.limits);
-        self.pending.release(cx.fx.now, self.credit.pace());
+        self.pending.release(cx.fx.now, self.credit.pace().filter(|_| !is_guest));
         let Some(usual) = self.keeps(next, cx) else { return };
         let is_full = cx.lane().is_some_and(|lane| !cx.batch_store.has_room(lane, limits));
         let keeps = if is_full && cx.columns.has_relays() { 1 } else { usual };
