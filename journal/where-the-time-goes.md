@@ -337,3 +337,26 @@ It passed its audit and lost nothing. **The worst ten seconds had a p99 of 20.8 
 | Blocks a second | 1.93 | 0.50 | 0.84 |
 | Mbit/s that the median validator sent | 10 | 47 | 45 |
 | Idle | 41% | 28% | 19% |
+
+## Returns by sync, fewer remedies and smaller credit transfers
+
+### The question for 150 machines
+
+A restarted validator now [follows by sync until it has its seat](returning.md), late blocks [cause less work](fewer-remedies.md), and a credit transfer takes 1.3 KB where it took 2.1.
+
+1. On one core, does a return still double the others' wait?
+2. On four cores, what do [one budget for all lanes, and passes only to peers with room](one-budget.md), do for an overload and for credit transfers?
+3. Do the national run's rows hold through three waves of all three kinds and both activations, beside 0.4.1 on the same machines? One machine cannot show the slowest of a hundred voters.
+
+### What they showed on one core
+
+**These hosts were slow.** Every thread took 15 to 20% longer than in the runs above, and under lattice payments the hosts withheld 10%. So only the first two rows can be compared. The seeds are those above, and all runs passed their audit and lost nothing.
+
+| 66 s, with a killed wave | Median, ms | p99 | Worst ten seconds | The p99 while the wave is down; returns | Idle then | The wave votes again, s: half; the last |
+|---|---|---|---|---|---|---|
+| Lattice accounts, fbf9ce82 | 1,604 | 5,045 | 5,877 | 3,148; 5,677 | 26%; 13% | 8.8; 15.7 |
+| The same on f36c8013, six minutes later | 1,439 | 6,100 | 6,790 | 2,689; 6,756 | 26%; 13% | 9.1; 14.4 |
+| The main job, fbf9ce82 | 640 | 1,070 | 1,142 | 1,084; 1,054 | 54%; 44% | 4.8; 8.2 |
+| Blocks of 250 ms, fbf9ce82 | 613 | 1,515 | 1,773 | 1,206; 1,777 | 45%; 29% | 5.0; 11.4 |
+
+The same build, f36c8013, so had a p99 of 2.2 s on one set of hosts and 6.1 s on the next. With a wave down, the quorum waits for its one or two most starved voters. The changes gained nothing here that one pair can show, except perhaps in the return.
