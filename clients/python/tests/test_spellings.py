@@ -1,12 +1,13 @@
 """A transaction's name makes one payment however it is spelt, as in the Rust client."""
 
 import json
+import time
 from datetime import UTC, datetime, timedelta
 from hashlib import sha256
 
 import pytest
 
-from keyturn import Conflict, Invalid, NodeError, TermsFile, respelling
+from keyturn import Conflict, Invalid, NodeError, TermsFile, Wallet, respelling
 from keyturn.references import other_spellings, rare_spellings, right_spelling
 from local_network import REPOSITORY, LocalNetwork
 
@@ -96,6 +97,34 @@ def test_a_dated_payment_under_another_spelling_is_not_paid_again(client, dated,
     with pytest.raises(NodeError, match=r"^reused"):
         client.pay(dated, shop, 5, RIGHT, created=created + timedelta(seconds=1))
     assert client.account(dated.account).balance == before - 5
+
+
+@pytest.mark.usefixtures("either_search")
+def test_what_was_paid_on_version_6_is_not_paid_again_on_version_7(tmp_path):
+    (directory := tmp_path / "raised").mkdir()
+    network = LocalNetwork(directory, "--validators=1", version=6, window_blocks=60)
+    with network.running(), network.client() as client:
+        bank, shop = network.fund(tmp_path / "bank"), Wallet.load_test(directory / "net", 1).account
+        starts = ["AaaaDEff/", "AAAADEFF/", "aAAADEFFxXx/", "AAAADEFF /", "aaaadeff/"]
+        paid = [client.pay(bank, shop, 5, hashed(f"{it}{n}")).order for n, it in enumerate(starts)]
+
+        def resend(client, numbers):
+            for number in numbers:
+                for text in (f"AAAADEFFXXX/{number}", f"aaAAdeff/{number}"):
+                    assert client.pay(bank, shop, 5, text).order == paid[number]
+                    assert client.pay_many(bank, [(shop, 5, text)])[0].order == paid[number]
+                    assert [it.order for it in client.look_up(bank.account, text)] == [paid[number]]
+
+        network.enact("--protocol-version=7")
+        resend(client, range(2))
+        end = client.tip().height + network.genesis.window_blocks
+        while client.tip().height <= end:
+            time.sleep(0.1)
+        assert client.pay(bank, shop, 5, "AAAADEFFXXX/new").settled
+        resend(client, range(3))
+        with network.client(remember=False) as new:
+            resend(new, range(5))
+        assert client.account(bank.account).balance == 970
 
 
 def test_a_claim_stands_for_its_transaction(client, bank, shop):

@@ -328,7 +328,11 @@ fn a_transaction_meets_a_payment_under_its_short_bic_that_is_under_way() {
 
 #[test]
 fn a_transaction_under_the_reference_of_a_hold_is_rejected_only_once_that_has_ended_unpaid() {
-    let (sandbox, _net) = with_bank(&at_version(6, quick(1)));
+    [6, 7].into_iter().for_each(meet_holds);
+}
+
+fn meet_holds(version: u16) {
+    let (sandbox, _net) = with_bank(&at_version(version, quick(1)));
     let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
     let uetr = "3f2b8c1e-7a45-4d09-9b6e-000000000001";
     let by_id = message(&[(1, "1")]).replace(uetr, "");
@@ -345,6 +349,11 @@ fn a_transaction_under_the_reference_of_a_hold_is_rejected_only_once_that_has_en
             Some(status) => assert_eq!(statuses(&gateway, &text), status),
             None => assert_eq!(met(&gateway, &text), "settled"),
         }
+    }
+    assert_eq!(balance(&sandbox), 800);
+    if version > 6 {
+        // No release that holds under the short BIC can follow it.
+        return;
     }
     let text = by_id.replace("TX-1", "TX-3");
     let hold =
@@ -395,7 +404,7 @@ fn behind_a_busy_node(
 }
 
 /// The status of a transaction that has `time_ms` left. No node takes its order during `wait`, until that
-/// clears the flag.
+/// clears the flag. It is `ACSC late` if the block that has settled it has a time after the deadline.
 fn status_after(
     init: Init,
     time_ms: u64,
@@ -406,12 +415,16 @@ fn status_after(
     let is_busy = Arc::new(AtomicBool::new(true));
     let (slow, gateway) = behind_a_busy_node(&sandbox, &net, &is_busy);
     let deadline = gateway.read("/v1/account")["time"].as_u64().unwrap() + time_ms;
-    std::thread::scope(|scope| {
+    let status = std::thread::scope(|scope| {
         let caller = scope.spawn(|| statuses(&gateway, &expiring_at(deadline, &[(1, "1")])));
         wait(&net, &slow, &is_busy, deadline);
         is_busy.store(false, Ordering::Relaxed);
         caller.join().unwrap()
-    })
+    });
+    assert_eq!(balance(&sandbox), if status == "ACSC" { 900 } else { 1000 }, "{status}");
+    let payment = || gateway.read("/v1/payments/3f2b8c1e-7a45-4d09-9b6e-000000000001");
+    let is_late = status == "ACSC" && payment()["time"].as_u64().unwrap() > deadline;
+    if is_late { status + " late" } else { status }
 }
 
 #[test]
@@ -453,6 +466,12 @@ fn an_order_that_no_node_has_taken_is_not_sent_after_its_deadline() {
 #[test]
 fn an_order_that_no_block_has_had_before_a_halt_is_rejected_after_its_deadline() {
     assert_eq!(status_after_a_halt(7, false), "RJCT TM01");
+}
+
+#[test]
+fn an_order_that_a_node_takes_in_a_halt_settles_in_no_block_after_its_deadline() {
+    let status = status_after_a_halt(7, true);
+    assert!(["RJCT TM01", "ACSC"].contains(&status.as_str()), "{status}");
 }
 
 #[test]
@@ -795,7 +814,17 @@ fn a_past_period_is_given_by_its_dates_in_a_halt() {
 
 #[test]
 fn a_paid_transaction_keeps_its_status_in_a_halt() {
-    let (sandbox, net) = with_bank(&quick(2));
+    refused(504, "undecided", paid_and_new_in_a_halt(7));
+}
+
+#[test]
+fn a_paid_transaction_keeps_its_status_in_a_halt_on_version_6() {
+    refused(503, "stalled", paid_and_new_in_a_halt(6));
+}
+
+/// Checks the resends in a halt, and returns the answer to a message that also has a new transaction.
+fn paid_and_new_in_a_halt(version: u16) -> (u16, Value) {
+    let (sandbox, net) = with_bank(&at_version(version, quick(2)));
     let (gateway, text) = (start(&sandbox, "BBBBFRPP", "test:1"), message(&[(1, "1"), (2, "99")]));
     let other = start(&sandbox, "BBBBFRPP", "test:1");
     assert_eq!(statuses(&gateway, &text), "ACSC RJCT AM04");
@@ -805,7 +834,7 @@ fn a_paid_transaction_keeps_its_status_in_a_halt() {
     until("the halt shows", || gateway.get("/readyz").0 == 503);
     assert_eq!([&gateway, &other].map(|it| statuses(it, &text)), ["ACSC RJCT AM04"; 2]);
     assert_eq!(statuses(&gateway, &by_txid().replace("TX-1", "TX-9")), "ACSC");
-    refused(504, "undecided", post(&gateway, &message(&[(1, "1"), (3, "1")])));
+    post(&gateway, &message(&[(1, "1"), (3, "1")]))
 }
 
 #[test]

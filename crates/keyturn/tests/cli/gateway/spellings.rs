@@ -5,13 +5,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use keyturn_client::ReferenceText;
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::iso20022::{by_txid, message, met, post, start, statuses};
 use super::{Gateway, ok, orders, refused, send, with};
 use crate::operators::api;
+use crate::paying::short_window;
 use crate::relay::{Fault, LOG, Relay};
-use crate::support::{Sandbox, at_version, quick, until};
+use crate::support::{Sandbox, at_version, quick, until, wait_blocks};
 use crate::wallets::{balance, with_bank};
 
 const RIGHT: &str = "AAAADEFFXXX/TX-1";
@@ -154,6 +155,70 @@ fn every_route_meets_what_an_earlier_release_paid_in_mixed_case_or_with_spaces()
     }
     assert_eq!(statuses(&second, &by_txid().replace("TX-1", "TX-9")), "ACSC");
     assert_eq!(balance(&sandbox), 400);
+}
+
+/// Sends transaction `number` again by each route. All must meet the payment `id`.
+fn resend(sandbox: &Sandbox, gateway: &Gateway, number: usize, id: &Value) {
+    assert_eq!(met(gateway, &by_txid().replace("TX-1", &format!("TX-{number}"))), "settled");
+    let text = format!("AAAADEFFXXX/TX-{number}");
+    assert_eq!(&ok(gateway.pay(&orders(sandbox)(&text, 100)))["id"], id);
+    for command in commands(sandbox, &text) {
+        let said = sandbox.ok(&command);
+        assert!(&said["id"] == id || said["earlier"] == 1, "{command}: {said}");
+    }
+}
+
+/// Pays transaction `number` as an earlier release did, with `start` before its `TxId`.
+fn pay_as_before(sandbox: &Sandbox, number: usize, start: &str) -> Value {
+    let reference = hashed(&format!("{start}TX-{number}"));
+    let command = format!("transfer --from bank --to test:1 --amount 100 --reference {reference}");
+    sandbox.ok(&command)["id"].take()
+}
+
+#[test]
+fn what_was_paid_under_an_old_spelling_on_version_6_is_not_paid_again_on_version_7() {
+    let (sandbox, net) = with_bank(&at_version(6, short_window(1)));
+    let running = start(&sandbox, "BBBBFRPP", "test:1");
+    until("it has its index", || running.metric("indexed_height") > 0);
+    let starts = RARE.into_iter().chain(["AAAADEFF/"]).enumerate();
+    let paid = Vec::from_iter(starts.map(|(number, it)| pay_as_before(&sandbox, number, it)));
+    sandbox.raise(&net, 7);
+    resend(&sandbox, &running, 0, &paid[0]);
+
+    // A window after the raise, the list of plain payments is closed.
+    wait_blocks(&net, 0, 45);
+    assert_eq!(statuses(&running, &by_txid().replace("TX-1", "TX-8")), "ACSC");
+    resend(&sandbox, &running, 1, &paid[1]);
+    drop(running);
+    resend(&sandbox, &start(&sandbox, "BBBBFRPP", "test:1"), 2, &paid[2]);
+
+    // A new machine makes that list from a statement that goes on past its end.
+    sandbox.forget_anchors();
+    let transfer = "transfer --from bank --to test:1 --amount 100 --reference aaaadeff/TX-3";
+    assert_eq!(sandbox.ok(transfer)["id"], paid[3]);
+    sandbox.forget_anchors();
+    let new = start(&sandbox, "BBBBFRPP", "test:1");
+    until("it has its index", || new.metric("indexed_height") > 0);
+    paid.iter().enumerate().for_each(|(number, id)| resend(&sandbox, &new, number, id));
+    assert_eq!(statuses(&new, &by_txid().replace("TX-1", "TX-9")), "ACSC");
+    assert_eq!(balance(&sandbox), 200);
+}
+
+#[test]
+fn an_old_spelling_that_settles_in_the_window_after_the_raise_is_not_paid_again() {
+    let (sandbox, net) = with_bank(&at_version(6, quick(1)));
+    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
+    let reference = hashed("AaaaDEff/TX-1");
+    sandbox.ok(&format!(
+        "transfer --from bank --to test:1 --amount 100 --reference {reference} --draft old"
+    ));
+    sandbox.ok("payment sign old --from bank --out old");
+    sandbox.raise(&net, 7);
+    wait_blocks(&net, 0, 2);
+    sandbox.ok("payment submit old");
+    let id = sandbox.ok(&format!("receipt get --from bank --reference {reference}"))["id"].take();
+    resend(&sandbox, &gateway, 1, &id);
+    assert_eq!(balance(&sandbox), 900);
 }
 
 #[test]
