@@ -9,6 +9,7 @@ use keyturn_chain::Height;
 use keyturn_client::{Cursor, Error};
 use keyturn_serve::extract::Query;
 use serde::Deserialize;
+use tokio::sync::{AcquireError, SemaphorePermit};
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 
@@ -47,8 +48,9 @@ impl Place {
     }
 }
 
-/// Some of the statement, and whether that ends before the newest block.
-type Stretch = (Vec<Arc<Block>>, Cursor, bool);
+/// Some of the statement, and whether that ends before the newest block. Its turn lasts until it is listed,
+/// or every caller in line would hold a stretch.
+type Stretch<'a> = (Vec<Arc<Block>>, Cursor, bool, Result<SemaphorePermit<'a>, AcquireError>);
 
 /// The messages that the account has received after the cursor, in their order.
 #[utoipa::path(get, path = paths::INBOX, tag = "payments", params(After), responses(
@@ -98,8 +100,8 @@ impl App {
         loop {
             let pushed =
                 window.as_mut().and_then(|it| it.borrow_and_update().as_ref()?.after(place.0));
-            let (blocks, after, mut more) = match pushed {
-                Some((blocks, after)) => (blocks, after, false),
+            let (blocks, after, mut more, turn) = match pushed {
+                Some((blocks, after)) => (blocks, after, false, self.lists.acquire().await),
                 None => match self.stretch_after(place.0).await {
                     Err(error) if error.is_pruned() => {
                         return self.gap(place.0, error, skipped).await;
@@ -108,6 +110,7 @@ impl App {
                 },
             };
             let Listed { messages, rest } = self.list(blocks, place, skipped, &mut reader).await?;
+            drop(turn);
             place = match rest {
                 Some((.., Stop::Missing(id, error))) if messages.is_empty() => {
                     return Err(missing(id, error));
@@ -140,7 +143,6 @@ impl App {
         reader: &mut Reader,
     ) -> Answer<Listed> {
         let (read, from) = (Instant::now(), (start.next, position));
-        let _turn = self.lists.acquire().await;
         let is_before_version_7 = reader.known.roll.summary.is_none() && !blocks.is_empty();
         if !is_before_version_7 {
             let listed = self.post.list(blocks.clone(), from, skipped, reader).await;
@@ -152,9 +154,9 @@ impl App {
         Ok(self.post.list(blocks, from, skipped, reader).await)
     }
 
-    async fn stretch_after(&self, mut cursor: Cursor) -> Result<Stretch, Error> {
+    async fn stretch_after(&self, mut cursor: Cursor) -> Result<Stretch<'_>, Error> {
         let tip = Box::pin(self.light().tip()).await?.height;
-        let _turn = self.lists.acquire().await;
+        let turn = self.lists.acquire().await;
         let (mut blocks, mut entries, start) = (Vec::new(), 0, Instant::now());
         while entries < ENOUGH_ENTRIES && start.elapsed() < ENOUGH_TIME {
             let Some((page, after)) = self.post.page(cursor, tip).await? else { break };
@@ -162,7 +164,7 @@ impl App {
             blocks.extend(page);
             cursor = after;
         }
-        Ok((blocks, cursor, cursor.next <= tip))
+        Ok((blocks, cursor, cursor.next <= tip, turn))
     }
 
     /// No node has the statement at `cursor`. Any id among the blocks that they lack skips them all.
