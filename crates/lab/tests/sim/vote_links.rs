@@ -17,9 +17,13 @@ fn ms(count: u64) -> Duration {
 
 /// Near validators in so many columns, which send only at the cut. Those of release 0.4 have no marks.
 fn network(validators: usize, columns: u32, has_marks: bool) -> Simulation {
+    network_of(1, validators, columns, has_marks)
+}
+
+fn network_of(seed: u64, validators: usize, columns: u32, has_marks: bool) -> Simulation {
     let tuning = Tuning { columns: Some(columns), ticks: Some(1), ..Tuning::default() };
     let setup = Setup { tuning, latency: ms(4), outliers: false, ..Setup::new(validators) };
-    let mut network = running_with(1, setup);
+    let mut network = running_with(seed, setup);
     for node in (0..validators).filter(|_| !has_marks) {
         network.restart_speaking(node, Dialect::Four);
         network.wait_until_voting(node);
@@ -79,16 +83,20 @@ fn no_mark_is_asked_for_while_batches_come_in_time() {
     assert_eq!(count(&sent, |it| matches!(it, Consensus::AskMark(_))), 0);
 }
 
+/// The two networks differ in their leaders and delays, which moves one wait by more than the limit.
 #[test]
 fn a_lost_batch_is_pulled_as_soon_with_marks_as_without() {
-    let [with_marks, without] = [true, false].map(|has_marks| {
-        let mut network = network(7, 1, has_marks);
+    const SEEDS: u32 = 32;
+    let wait = |seed, has_marks| {
+        let mut network = network_of(u64::from(seed), 7, 1, has_marks);
         let lane = (network.leader(Round(0)) + 1) % 7;
         network.impose(Rule::lose(lane, (lane + 1) % 7).of_kinds([Kind::Batch]));
         network.pay_at(lane);
         let before = network.counts().pulled_batches;
         network.wait_for(|it| it.counts().pulled_batches > before)
-    });
+    };
+    let [with_marks, without] = [true, false]
+        .map(|has_marks| (1..=SEEDS).map(|it| wait(it, has_marks)).sum::<Duration>() / SEEDS);
     assert!(with_marks < without + ms(5), "{with_marks:?}, {without:?}");
 }
 
