@@ -86,7 +86,7 @@ fn no_mark_is_asked_for_while_batches_come_in_time() {
 /// The two networks differ in their leaders and delays, which moves one wait by more than the limit.
 #[test]
 fn a_lost_batch_is_pulled_as_soon_with_marks_as_without() {
-    const SEEDS: u32 = 32;
+    const SEEDS: u32 = 128;
     let wait = |seed, has_marks| {
         let mut network = network_of(u64::from(seed), 7, 1, has_marks);
         let lane = (network.leader(Round(0)) + 1) % 7;
