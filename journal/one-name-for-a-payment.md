@@ -125,7 +125,7 @@ On eight idle cores, the new build paid all 150,000 of each kind with `--upgrade
 | pacs.008 with none | 0.98 | 1.13 | 5.0 |
 
 With `--upgraded --slow-node`, the build before both changes paid all on idle cores, at a p99 of 0.54 s for `BIC/TXID` and 1.10 s with no UETR. The new build's three such runs shared their cores with compilers and tests.
-It refused 26%, 20% and 2% of `BIC/TXID`, and 35%, 60% and 26% with no UETR, but nothing of the kinds with no BIC. The gateway got about three cores, where it needs four to five. No run on idle cores shows yet that the slow node had no part in that.
+It refused 26%, 20% and 2% of `BIC/TXID`, and 35%, 60% and 26% with no UETR, but nothing of the kinds with no BIC. The gateway got about three cores, where it needs four to five. On 20 idle cores b27529e9 then paid all five kinds beside the slow node, at a p99 of 0.55 to 0.69 s, and 1.12 s with no UETR. That kind took 7.2 cores.
 
 ## The commitment
 

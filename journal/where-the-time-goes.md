@@ -360,3 +360,49 @@ A restarted validator now [follows by sync until it has its seat](returning.md),
 | Blocks of 250 ms, fbf9ce82 | 613 | 1,515 | 1,773 | 1,206; 1,777 | 45%; 29% | 5.0; 11.4 |
 
 The same build, f36c8013, so had a p99 of 2.2 s on one set of hosts and 6.1 s on the next. With a wave down, the quorum waits for its one or two most starved voters. The changes gained nothing here that one pair can show, except perhaps in the return.
+
+### What they showed on four cores
+
+One set of machines made all of these, with IFMA, on hosts that withheld 4 to 7% at the median. All runs passed their audit and lost nothing.
+The runs of three waves last 195 s. A clean stop, a kill and a silent power loss each take 44 validators for 40 s, and both activations fall into a wave. The power loss is a freeze and a kill, which drops no write.
+The new build is b27529e9. Each pair shares its seed and a genesis of version 6, and 0.4.1's run came 5 to 25 minutes earlier.
+
+| Three waves | Seed | Median, ms | p99 | Worst ten seconds | Sent again | A node's µs a payment | Each wave votes again, s: half (the last) | The most that a return raised the p99 |
+|---|---|---|---|---|---|---|---|---|
+| 12,000 singly | 4042143216 | 697 | 1,345 | **2,736** | 1.5% | 81 | 3.8 (7.0); 3.5 (6.1); 2.8 (5.4) | 0.88 times |
+| The same on 0.4.1 | | 994 | 2,059 | 2,515 | 14.7% | 92 | 6.1 (10.3); 6.3 (12.4); 6.0 (9.0) | 1.56 |
+| 65,000 through gateways | 453335827 | 641 | 1,173 | **1,850** | 2.4% | 7.2 | 6.0 (**10.8**); 5.8 (**10.8**); 5.8 (**11.8**) | 1.03 |
+| The same on 0.4.1 | | 685 | 7,336 | 9,298 | 20.1% | 7.6 | 13.1 (41.3); 19.0 (51.1); 22.9 (35.0) | 7.66 |
+| 200,000 in bulks | 3593700378 | 631 | 1,009 | **2,097** | 1.1% | 3.1 | 8.5 (11.1); 7.1 (10.6); 8.7 (15.6) | 1.05 |
+| The same on 0.4.1 | | 1,268 | 51,507 | 53,500 | 26.2% | 4.8 | 28.2 (32.9); 34.8 (70.3); 56.4 (66.8) | 11.9 |
+| 10,000 credit transfers, on version 7 | 3701002640 | 1,645 | 2,905 | **4,346** | 9.1% | 25 | 5.9 (11.9); 7.4 (9.0); 5.3 (7.2) | 1.03 |
+
+| While a wave is down: ms after due; half; 90%; the last | Singly | Singly, 0.4.1 | Gateways | Bulks | Credit transfers |
+|---|---|---|---|---|---|
+| Has the draft and its batches | 124; 134; 176 | 109; 149; 192 | 72; 77; 110 | 68; 73; 109 | 81; 96; 142 |
+| Has verified and executed | 133; 148; 221 | 124; 168; 256 | 89; 103; 205 | 95; 114; 187 | 110; 132; 233 |
+| Sends commit | 207; 215; 250 | 247; 267; 324 | 164; 173; 234 | 172; 180; 203 | 195; 205; 267 |
+| Has the certificate (the limit is 120) | 261; 270; 307 | 371; 410; 474 | 221; 231; 275 | 226; 235; 255 | 252; 262; 307 |
+| Has stored the block | 269; 281; 409 | 380; 421; 515 | 227; 241; 333 | 232; 245; 300 | 267; 284; 396 |
+| Blocks a second | 2.01 | 1.74 | 2.00 | 2.00 | 2.00 |
+| Computing in the node; outside it; idle | 24%; 13%; 58% | 27%; 13%; 55% | 11%; 13%; 69% | 15%; 9%; 71% | 12%; 15%; 65% |
+| The last tenth to prepare lost most to: batches; executing | 61%; 32% | 79%; 20% | 16%; 72% | 19%; 75% | 43%; 51% |
+| Cores that their hosts withheld | 0.73 | 0.48 | 1.25 | 0.96 | 1.17 |
+| Payments that missed a block | 2.3% | | 5.2% | 0.9% | 17% |
+
+| With no wave: 14,000, 40,000 and 14,000 lattice payments a second | Answered a second at the height | Their p99, s | Sent again | Waits are normal after, s |
+|---|---|---|---|---|
+| 7490b8bc, with one budget; clients give up after 5 s | 20,454 | 9.2 | 24% | 11 |
+| b27529e9; clients give up after 0.1 s (seed 1319468136) | 21,901 | 3.9 | 17% | 1 |
+
+The first of these has the seed of f36c8013's 8.0 s above, on other hosts. That build with one budget also made one run of credit transfers, for 66 s with a killed wave: 1,575; 2,627; 3,323 ms, with 7.8% sent again.
+
+### What we conclude
+
+- **The p99s of plain payments are 1.4 to 1.8 times the limit of 735 ms, through all three kinds of wave.** The chain keeps its pace, and the machines mostly wait for the next due time. 0.4.1 halts through gateways and in bulks, since a wave is not back when the next one goes.
+- **A return no longer slows the others on four cores,** and takes from about a half to a sixth of 0.4.1's time.
+- **Every row still misses its worst ten seconds, and none for its steady state.**
+  - Singly and in bulks it is the load's first four seconds, which meet an idle network: their p99s reach 3.0 and 2.3 s. Later, no two seconds are over 2.1 and 1.4 s. We have not traced whether the nodes or the clients start slowly. Signed singly, this makes the figure worse than 0.4.1's.
+  - Through gateways it is seconds 68 to 72, in which blocks were on time and one client's host withheld over five of its eight cores.
+  - For credit transfers it is the ten seconds around the silent power loss, with a gap of 3.4 s at a client. Three transfers were rejected. Otherwise two seconds have a p99 of 2.2 to 3.2 s, and 17% of orders miss a block.
+- **We had measured the overload's wait wrongly.** A client that tries for 5 s serves its oldest first, so what is accepted has waited that long at the client. With impatient clients the p99 is 3.9 s, which still misses 2.5. One budget gained nothing.
