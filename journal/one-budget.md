@@ -5,7 +5,7 @@ Of credit transfers, which all enter in one region, 16 to 33% were passed and de
 
 **The budget was built and removed again.** It is in the commit "Share one budget among the lanes, and pass only to peers with room". The changes to passing and to the far lane stay.
 
-All figures here are of `keyturn-lab predict`, one run each. [On 150 machines](where-the-time-goes.md#what-we-conclude-5) the budget gained nothing either.
+All figures here are of `keyturn-lab predict`, one run each. [On 150 machines](where-the-time-goes.md#returns-by-sync-fewer-remedies-and-smaller-credit-transfers) the budget gained nothing either.
 
 ## The rule
 
