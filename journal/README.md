@@ -30,6 +30,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [relays-under-load](relays-under-load.md) | What early relays, late relays and more ticks gain |
 | [cycle](cycle.md) | A late block moves no tick, crowded relays shed subscribers, and dead leaders cost less |
 | [fewer-remedies](fewer-remedies.md) | A late block of a large committee causes less work, and several heuristics are gone |
+| [following](following.md) | A late validator does not vote by the verdict of others, since that would gain little and weaken a guarantee |
 | [entry-node](entry-node.md), [failover](failover.md) | Entry nodes check transfers in groups, and clients leave a silent node early |
 | [batch-files](batch-files.md) | Batches are written once, by their own thread, to a ring of files |
 | [early-opening](early-opening.md) | A height opens while the block before it is being synced, and signing waits for that |
