@@ -406,3 +406,11 @@ The first of these has the seed of f36c8013's 8.0 s above, on other hosts. That 
   - Through gateways it is seconds 68 to 72, in which blocks were on time and one client's host withheld over five of its eight cores.
   - For credit transfers it is the ten seconds around the silent power loss, with a gap of 3.4 s at a client. Three transfers were rejected. Otherwise two seconds have a p99 of 2.2 to 3.2 s, and 17% of orders miss a block.
 - **We had measured the overload's wait wrongly.** A client that tries for 5 s serves its oldest first, so what is accepted has waited that long at the client. With impatient clients the p99 is 3.9 s, which still misses 2.5. One budget gained nothing.
+
+## Release 0.5
+
+### The question for 150 machines
+
+1. Does the whole migration run, of 600 s and eight waves, meet its targets on one core? And what do the three rows of one core gain beside 0.4.1 on the same hosts? Every earlier run of this release was short, and had no 0.4.1 beside it.
+2. What do 500 validators do now that late blocks cause less work? One machine cannot hold them.
+3. On four cores, does the release meet the national run's worst ten seconds, once the load's first seconds are mended? What follows a halt, and what stands in the way of 400,000 a second?
