@@ -24,6 +24,8 @@ no node asks anything.
 An announcement is ordered by its signer's clock, which can be set back. One that comes on its signer's own link therefore wins whatever its
 time. If a stale one with a later time is relayed to a node that has no link, that node dials in vain, but the validator dials it.
 
+A node dials no announced link-local address. It takes a loopback one only from its own machine, and dials it only if its own settings have one.
+
 Announced addresses get round a relay that was meant to carry a link, so test harnesses that cut links at relays set `discover = false`.
 A rule such as "the operator's address wins until the announcement changes" was considered. It fails for a node that starts during a
 partition, which cannot know whom its dead addresses lead to.

@@ -141,6 +141,8 @@ A signer's failures showed only at its node, where a dead process, a dead token 
 One flood of 20 s, from 48 connections of which 32 never read, got 57,697 scrapes and used one core. The mean signature took 0.51 ms, against 0.50 ms in the 20 s before,
 and the peak of memory rose by 0.9 MB. That was an unoptimized build with its guard in memory, on a machine with spare cores. On one core, the flood and the signatures would share it.
 
+Only callers with no credential are bounded. A connection with one can take 64 MiB while it sends a request, and those connections are not limited.
+
 ## Following the runbook
 
 One drill provoked 44 of the 47 alerts on networks of four validators, under a real Prometheus with the shipped rules. 33 fired. The other 11 went pending, and were not held for their whole time.

@@ -43,6 +43,21 @@ way. With 199 ms that makes about 840 ms, and the measured p99 of a calm stretch
 - With 407 messages a block cut to 151, the node's own processor time in the classical era did not move (58.5 and 58.4 ms).
   Most of a message's cost lies outside the process. So the goal of 0.6 of the processor time was not to be had this way.
 
+## The fields of the log
+
+| Field | Meaning |
+|---|---|
+| `sent_batch`, `sent_draft`, `sent_proposal`, `sent_prepare`, `sent_commit`, `sent_skip` | When the node sent that |
+| `last_batch`, `draft`, `proposal`, `pulled` | When that arrived |
+| `build` | When the leader had waited for the lanes |
+| `gathered` | When the node had all the block's batches. The validator `last_link` brought the last of them, from `last_lane` |
+| `speculated`, `executed` | When it had executed the draft, and the proposal |
+| `decided`, `opened_next`, `stored` | When it had the commit certificate, opened the next height, and had synced the block |
+| `last_voter` | Who signed the last prepare vote that came before the node's commit vote |
+| `relays`, `subscribers` | How many peers relayed batches to the node, and to how many it did |
+
+`--log usage=debug` logs what the node and its machine spend, four times a second.
+
 ## A wave's return
 
 The calm figures misled. With waves, `86e12ae` had a p99 of 1,301 ms, where release 0.1 had 1,165 on the same machines two hours earlier. Each run is
