@@ -32,6 +32,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [fewer-remedies](fewer-remedies.md) | A late block of a large committee causes less work, and several heuristics are gone |
 | [following](following.md) | A late validator does not vote by the verdict of others, since that would gain little and weaken a guarantee |
 | [entry-node](entry-node.md), [failover](failover.md) | Entry nodes check transfers in groups, and clients leave a silent node early |
+| [first-seconds](first-seconds.md) | A connection begins with a wide window, and a node that a client does not use leaves its trial |
 | [batch-files](batch-files.md) | Batches are written once, by their own thread, to a ring of files |
 | [early-opening](early-opening.md) | A height opens while the block before it is being synced, and signing waits for that |
 | [executing-ahead](executing-ahead.md) | No draft is executed on an uncommitted block, which would pay only beyond 200,000 payments a second |

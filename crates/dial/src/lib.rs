@@ -1,10 +1,15 @@
-//! Connects to whichever address of a name answers first, as RFC 8305 describes.
+//! Connects to whichever address of a name answers first, as RFC 8305 describes, and readies a
+//! connection for bursts.
+
+mod window;
 
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
+
+pub use self::window::widen_window;
 
 /// How long an address is tried alone before the next is tried beside it.
 const HEAD_START: Duration = Duration::from_millis(250);

@@ -33,6 +33,7 @@ pub struct Traffic {
 impl Channel {
     pub fn new(socket: TcpStream, tls: Connection) -> io::Result<Self> {
         socket.set_nodelay(true)?;
+        keyturn_dial::widen_window(&socket)?;
         // What the kernel has queued, no vote can overtake.
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&socket).set_tcp_notsent_lowat(super::limits::UNSENT_BYTES)?;

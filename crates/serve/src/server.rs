@@ -93,6 +93,7 @@ fn configure(socket: &TcpStream) -> io::Result<()> {
         socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
         socket.set_tcp_user_timeout(Some(keyturn_api::limits::IDLE_TIMEOUT))?;
     }
+    keyturn_dial::widen_window(socket)?;
     socket.set_nodelay(true)
 }
 
