@@ -126,13 +126,19 @@ impl Health {
     pub(super) fn note_receipts(&mut self, now: Duration, sent: Duration, height: Height) {
         self.heard = now;
         if height > self.delivered && !self.was_struck_since(sent) {
-            self.timely_blocks += 1;
-            self.shunned.take_if(|_| self.timely_blocks >= 1 << self.strikes);
+            self.note_timely();
             if self.timely_blocks >= BLOCKS_TO_FORGET {
                 (self.strikes, self.timely_blocks) = (self.strikes.saturating_sub(1), 0);
             }
         }
         self.delivered = self.delivered.max(height);
+    }
+
+    /// Counts toward the end of its trial. So does a probe after some seconds in which it was given nothing,
+    /// or a node that is seldom chosen would stay on trial for good (journal/first-seconds.md).
+    pub(super) fn note_timely(&mut self) {
+        self.timely_blocks += 1;
+        self.shunned.take_if(|_| self.timely_blocks >= 1 << self.strikes);
     }
 
     /// Ends its rest and its trial.

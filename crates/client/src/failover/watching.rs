@@ -45,6 +45,10 @@ impl<T: Clone> Failover<T> {
                     entry.health.delay.note(now - sent);
                     entry.probe.due = now + KEEP_WARM;
                 }
+                let is_unused = entry.owning.is_empty() && entry.health.heard + KEEP_WARM <= now;
+                if is_unused && entry.health.is_on_trial(now) {
+                    entry.health.note_timely();
+                }
                 (entry.health.heard, entry.health.reach) = (now, Reach::Up);
                 self.keep_half_in_use();
             }

@@ -24,13 +24,22 @@ pub enum Mode {
     Busy,
 }
 
+/// Where transfers go first.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Entries {
+    Even,
+    /// The nodes' shares fall with the square root of their numbers.
+    Uneven,
+    /// The client chooses, as a gateway does, and every fourth node is near.
+    Near,
+}
+
 pub struct Setup {
     pub seed: u64,
     pub nodes: usize,
     /// Clients send this many transfers every so many milliseconds.
     pub traffic: (u64, u64),
-    /// Whether the nodes' shares of the traffic fall with the square root of their numbers.
-    pub is_uneven: bool,
+    pub entries: Entries,
     /// Whether a batch that has left at a tick makes its block even if its node then fails.
     pub keeps_batches: bool,
 }
@@ -66,7 +75,7 @@ pub fn run(every_ms: u64, seconds: u64, backlog: u64, mode: impl Fn(usize, u64) 
         seed: 7,
         nodes: NODES,
         traffic: (1, every_ms),
-        is_uneven: false,
+        entries: Entries::Even,
         keeps_batches: false,
     };
     run_with(setup, seconds, backlog, mode)
@@ -78,7 +87,7 @@ pub fn run_with(
     backlog: u64,
     mode: impl Fn(usize, u64) -> Mode,
 ) -> Run {
-    let Setup { seed, nodes, traffic: (count, every_ms), is_uneven, keeps_batches } = setup;
+    let Setup { seed, nodes, traffic: (count, every_ms), entries, keeps_batches } = setup;
     let mut failover = Failover::new(nodes, Duration::from_millis(BLOCK_MS), seed);
     let (mut random, mut run) = (StdRng::seed_from_u64(seed), Run::default());
     let mut in_blocks = HashMap::new();
@@ -90,11 +99,12 @@ pub fn run_with(
             failover.committed(now, Height(ms / BLOCK_MS));
         }
         for _ in (0..count).filter(|_| ms % every_ms == 0 && (1000..seconds * 1000).contains(&ms)) {
-            let entry = match is_uneven {
-                true => (random.random::<f64>().powi(2) * nodes as f64) as usize,
-                false => random.random_range(0..nodes),
+            let entry = match entries {
+                Entries::Even => Some(random.random_range(0..nodes)),
+                Entries::Uneven => Some((random.random::<f64>().powi(2) * nodes as f64) as usize),
+                Entries::Near => None,
             };
-            open.insert(failover.submit(now, ms, Size { bytes: 140, payments: 1 }, Some(entry)));
+            open.insert(failover.submit(now, ms, Size { bytes: 140, payments: 1 }, entry));
         }
         for event in events.remove(&ms).into_iter().flatten() {
             match event {
@@ -110,9 +120,14 @@ pub fn run_with(
             }
         }
         let mut at = |time: u64, event| events.entry(time).or_default().push(event);
-        let (arrival, answer) = (ms + ONE_WAY_MS, ms + 2 * ONE_WAY_MS);
         let outputs = if failover.next_wake() <= now { failover.poll(now) } else { Vec::new() };
         for output in outputs {
+            let (Output::Probe { node, .. } | Output::Send { node, .. }) = output else {
+                assert!(!matches!(output, Output::Refused(_)), "no node refuses a transfer");
+                continue;
+            };
+            let one_way = if entries == Entries::Near && node % 4 == 0 { 1 } else { ONE_WAY_MS };
+            let (arrival, answer) = (ms + one_way, ms + 2 * one_way);
             run.probes += u64::from(matches!(output, Output::Probe { .. }));
             match output {
                 Output::Probe { node, patience } => match (mode(node, ms), patience.as_millis()) {
@@ -150,20 +165,16 @@ pub fn run_with(
                     while let Some((height, tickets)) = blocks.pop_first() {
                         let commit = arrival.max(height * BLOCK_MS + 200);
                         if matches!(mode(node, commit), Mode::Healthy | Mode::Thin) {
-                            at(
-                                commit + ONE_WAY_MS,
-                                Event::Receipts(request, Height(height), tickets),
-                            );
+                            at(commit + one_way, Event::Receipts(request, Height(height), tickets));
                             if blocks.is_empty() {
-                                at(commit + ONE_WAY_MS, Event::Ended(request, None));
+                                at(commit + one_way, Event::Ended(request, None));
                             }
                         } else if let Some(failure) = refusal(mode(node, commit)) {
                             at(commit, Event::Ended(request, Some(failure)));
                         }
                     }
                 }
-                Output::Abandon(_) | Output::Reconnect(_) => {}
-                Output::Refused(_) => panic!("no node refuses a transfer"),
+                _ => {}
             }
         }
     }
