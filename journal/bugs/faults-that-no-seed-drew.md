@@ -21,7 +21,7 @@ To show that the draws bite, each fix was turned off again:
 In seed 34000014 that failed with the fixes too. Neither end of the link took the third validator's date, so each height took seven rounds and 10 to 20 s.
 A third of wrong clocks beside a lost link is beyond the promise on dates, and is no longer drawn. P5 assumes nothing of clocks, so a second reader asked for that case to be kept.
 It took a search of 27 sets of three clocks to find it again: all three must differ, and on version 6 the third validator's must be the slowest. Blocks then take 11 to 21 s, in rounds 6 to 9, and that did not grow over 30 blocks.
-`known_limit_blocks_keep_their_pace_with_a_lost_link_beside_two_wrong_clocks` holds it to the seeds' pace.
+`blocks_keep_their_pace_with_a_lost_link_beside_two_wrong_clocks` holds it to the seeds' pace. It passes since [the link's ends give up their rounds](one-lost-link-slowed-blocks.md#far-apart), with four blocks in 22 to 27 s.
 
 **Not drawn.** The three never meet each other, a liar, or payments.
 

@@ -83,6 +83,11 @@ impl VoteSet {
             && held().filter(|held| held.conflicts_with(&vote.statement)).count() < 2
     }
 
+    pub fn has_skipped(&self, signer: ValidatorId, round: Round) -> bool {
+        let skip = Statement { height: self.height, round, ballot: Ballot::Skip };
+        self.votes_of(signer).any(|vote| vote.statement == skip)
+    }
+
     pub fn conflict(&self, vote: &Vote) -> Option<&Vote> {
         let mut held = self.votes_of(vote.signer).map(|held| &**held);
         held.find(|held| held.statement.conflicts_with(&vote.statement))

@@ -65,6 +65,23 @@ fn blocks_keep_their_pace_in_a_bare_quorum_with_one_failed_link() {
     assert!(network.height() >= before + 45, "{before} to {}", network.height());
 }
 
+/// The seeded runs allow 30 s for the last four blocks. Here any four have half of that.
+#[test]
+fn blocks_keep_their_pace_beside_a_failed_link_far_apart() {
+    for seed in 0..12 {
+        let weights = if seed % 2 == 0 { vec![1; 4] } else { vec![7, 1, 6, 5] };
+        let latency = Duration::from_millis(120);
+        let mut network = running_with(seed, Setup { weights, latency, ..Setup::new(4) });
+        network.kill(2);
+        network.impose(Rule::new(0, 3, Effect::Sever).both_ways());
+        for _ in 0..15 {
+            let due = network.height() + 4;
+            let took = network.wait_for(|network| network.height() >= due);
+            assert!(took < seconds(15), "seed {seed}: four blocks took {took:?}");
+        }
+    }
+}
+
 #[test]
 #[should_panic(expected = "rounds have timed out")]
 fn known_limit_one_failed_link_in_a_bare_quorum_costs_no_timeout() {

@@ -164,6 +164,11 @@ impl Context {
         self.batch_store.waiting_cost(committee, is_in_column)
     }
 
+    fn is_linked_to_a_quorum(&self, committee: &Committee) -> bool {
+        let others = self.peers.validators().map(|(id, _)| id).filter(|id| Some(*id) != self.me);
+        committee.is_quorum(committee.weight_of(others.chain(self.me)))
+    }
+
     fn reads_new_messages(&self, peer: ValidatorId) -> bool {
         self.peers.validator(peer).is_some_and(|link| link.dialect >= crate::Dialect::Five)
     }
@@ -356,6 +361,7 @@ impl Replica {
                     self.cx.sources.on_unlinked(id, &mut self.cx.fx);
                     self.cx.clocks.forget(id);
                     self.flow.on_unlinked(id);
+                    self.rounds.iter_mut().for_each(|rounds| rounds.count_links(&self.cx));
                     self.roll_call.review(id, self.open_height(), &self.cx);
                 }
                 self.cx.fx.task(Task::PeerGone(peer));
@@ -593,7 +599,8 @@ impl Replica {
             || cx.fx.reached(cx.peers.opened + stall_after(cx.pacemaker.block))
         {
             let takes_part = lane.is_some() && has_caught_up && !cx.relies_on_sync;
-            let patience = if takes_part { cx.pacemaker.commit_wait() } else { Duration::ZERO };
+            let may_decide = takes_part && rounds.is_linked_to_a_quorum;
+            let patience = if may_decide { cx.pacemaker.commit_wait() } else { Duration::ZERO };
             let near = open + cx.tempo().heights(NEAR_BLOCKS);
             cx.peers.tell_executor(open, (near, patience), &mut cx.fx);
         }
@@ -663,6 +670,7 @@ impl Replica {
         }
         self.announce(To::One(peer));
         let Peer::Validator(id) = peer else { return };
+        self.rounds.iter_mut().for_each(|rounds| rounds.count_links(&self.cx));
         self.cx.health.forget_pace(id);
         self.last_votes.expect_another(id, self.open_height().next());
         self.cx.fx.send(To::One(peer), Consensus::Feed(Feed::Start));

@@ -51,9 +51,12 @@ impl Repair {
         let (ahead, to_prepared) = (rounds.leader_ahead(), cx.pacemaker.to_prepared.typical());
         let has_waited = cx.fx.reached(quiet_from + to_prepared)
             || (ahead.is_some() && cx.fx.reached(quiet_from + silence(to_prepared)));
+        let is_behind = ahead.is_some() || rounds.vote_set.has_votes_ahead(rounds.round);
+        // A voter whose links are no quorum forms no certificate, and a wait would lengthen the next wait.
+        let must_ask = cx.core.is_voting() && !rounds.is_linked_to_a_quorum;
         let left_out = rounds.vote_set.certificates.committed().is_none()
-            && (ahead.is_some() || rounds.vote_set.has_votes_ahead(rounds.round))
-            && (has_waited || (cx.core.is_voting() && !rounds.is_linked_to_a_quorum(cx)));
+            && ((is_behind && has_waited)
+                || (must_ask && (is_behind || rounds.awaits_certificate())));
         if (stalled || left_out) && cx.fx.every(&mut self.next_ask, ASK_CERTIFICATES_EVERY) {
             self.ask(ahead, rounds, cx);
         }

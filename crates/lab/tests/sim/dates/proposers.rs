@@ -167,15 +167,16 @@ fn a_needed_voter_with_a_slow_clock_and_a_lost_link_costs_no_slow_round() {
 
 /// The seeded runs hold a lost link to this pace, and draw none beside such clocks.
 #[test]
-#[should_panic(expected = "four blocks took")]
-fn known_limit_blocks_keep_their_pace_with_a_lost_link_beside_two_wrong_clocks() {
+fn blocks_keep_their_pace_with_a_lost_link_beside_two_wrong_clocks() {
     let mut network = started(4, &[-DAY_MS, 0, DAY_MS]);
     network.kill(3);
     network.impose(Rule::new(1, 2, Effect::Sever).both_ways());
     network.run_for(seconds(100));
-    let due = network.height() + 4;
-    let took = network.wait_for(|network| network.height() >= due);
-    assert!(took < seconds(30), "four blocks took {took:?}");
+    for _ in 0..15 {
+        let due = network.height() + 4;
+        let took = network.wait_for(|network| network.height() >= due);
+        assert!(took < seconds(30), "four blocks took {took:?}");
+    }
 }
 
 /// The voter drops prepares that come before it has entered their round.

@@ -32,7 +32,7 @@ impl Rounds {
             (&self.vote_set.committee, cx.pacemaker.to_prepared.typical());
         let others = cx.peers.validators().map(|(id, _)| id).filter(|id| !cx.clocks.agrees(*id));
         let are_few = committee.weight_of(others).is_under_a_third_of(committee.total_weight());
-        match are_few && self.is_linked_to_a_quorum(cx) {
+        match are_few && self.is_linked_to_a_quorum {
             true => to_prepared * 3 / 2 + 2 * silence(to_prepared),
             false => cx.pacemaker.loss_timeout(),
         }

@@ -26,11 +26,18 @@ impl Rounds {
         if is_void { next } else { round }
     }
 
+    /// Whoever has no link to the leader of a fast round skips it at once. If those who have one are no quorum,
+    /// a proposal would only make them wait for a timeout (journal/bugs/one-lost-link-slowed-blocks.md).
+    pub(super) fn can_lead(&self, round: Round) -> bool {
+        self.is_linked_to_a_quorum || round >= Leaders::FAST_ROUNDS
+    }
+
     pub(super) fn propose(&mut self, cx: &mut Context) {
         let (height, round) = (self.vote_set.height, self.drafting_round(cx));
         let (leader, is_ahead) = (self.leader(round), round > self.round);
         self.propose_built(cx);
         if Some(leader) != cx.me
+            || !self.can_lead(round)
             || self.building == Some(round)
             || !(is_ahead || cx.core.may_propose())
             || !(cx.fx.reached(self.starts) || self.awaits_commit_in_vain(cx))

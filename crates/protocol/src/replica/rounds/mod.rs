@@ -71,6 +71,8 @@ pub struct Rounds {
     draft: Option<Draft>,
     /// Whether a quorum needs four fifths of the live weight, and so waits for its stragglers.
     is_tight: bool,
+    /// If not, this node must ask for each certificate, and cannot lead.
+    pub is_linked_to_a_quorum: bool,
     /// Whether some lanes have cut.
     has_cuts: bool,
     /// The last round whose leader was asked for a sign of life, and when.
@@ -88,6 +90,7 @@ impl Rounds {
             is_tight: 6 * vote_set.committee.weight_of(live).0
                 < 5 * vote_set.committee.total_weight().0,
             next_leaders: tip.succession.after(&vote_set.committee, Round(0)),
+            is_linked_to_a_quorum: cx.is_linked_to_a_quorum(&vote_set.committee),
             vote_set,
             tip,
             vote_batcher: VoteBatcher::default(),
@@ -194,12 +197,13 @@ impl Rounds {
         }
     }
 
-    /// Otherwise it must ask for each certificate, and a wait for that would lengthen the next wait.
-    pub fn is_linked_to_a_quorum(&self, cx: &Context) -> bool {
-        let (committee, linked) =
-            (&self.vote_set.committee, cx.peers.validators().map(|(id, _)| id));
-        committee
-            .is_quorum(committee.weight_of(linked.filter(|id| Some(*id) != cx.me).chain(cx.me)))
+    pub fn count_links(&mut self, cx: &Context) {
+        self.is_linked_to_a_quorum = cx.is_linked_to_a_quorum(&self.vote_set.committee);
+    }
+
+    /// Whether this node has skipped the round, or expects the one before to commit.
+    pub fn awaits_certificate(&self) -> bool {
+        self.gave_up == Some(self.round) || self.expects_commit
     }
 
     /// Takes a certificate. It `is_stored` if it comes from this node's own record.

@@ -69,7 +69,10 @@ impl Rounds {
             return false;
         }
         if Some(leader) == cx.me {
-            return false;
+            return !self.can_lead(self.round);
+        }
+        if self.vote_set.has_skipped(leader, self.round) {
+            return true;
         }
         let Some(link) = cx.peers.validator(leader).filter(|link| link.voting) else {
             return true;
