@@ -12,3 +12,20 @@ The signer stores the list in `addresses.json`. No message has changed: a valida
 **Limits.** A standby behind address translation is seen at another address than it has. Strangers that were linked before it can take the few places for its validator. Listing it in `peers` covers both.
 
 **Tests.** `standbys_that_take_over_together_find_each_other`, `the_addresses_that_a_node_has_left_are_there_for_the_signers_next_start`.
+
+## Halts on a busy machine
+
+The tester's script halted in 3 of 60 runs before release 0.5, and in none of 64 with release 0.4.1. That looked like a regression, and the logs were gone.
+
+| Runs of the script | Before 0.5 | 0.4.1 | What the halts showed |
+|---|---|---|---|
+| As it is, on a busy machine | 0 of 200 | Not run | |
+| Each node is frozen at random, the standbys for three quarters of the time | 17 of 72 | 20 of 72 | Both signers had the addresses. In all four that were tried, blocks went on once a first node was back |
+| The standbys start just before the first nodes die | 2 of 2 | 2 of 2 | Both vote, and no block comes. A signer got the address only 0.6 to 1.0 s after the standby had its blocks |
+
+So no regression shows. The second row is [a halt with no fix](../forgetting-votes.md#halts-that-have-no-fix): all active nodes died between their votes on a block and the standbys' fetch of it. A busy machine widens that gap.
+
+The third is a gap in the fix above. A standby named its validator only while the missing key was its gravest trouble, so not while it caught up or its disk was slow. And its peer looked once a second.
+A node with no keys now says so on each link at once, and the peer looks ten times a second. The address still reaches the signer only with the next renewal, within 0.2 s.
+
+**Test.** `a_standby_is_noted_while_it_still_catches_up`.

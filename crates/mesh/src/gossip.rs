@@ -114,6 +114,9 @@ impl Mesh {
         }
         self.use_learned();
         self.sign_address();
+        if self.discovery.is_some() {
+            self.note_standbys();
+        }
         self.ask_for_addresses();
     }
 
@@ -170,7 +173,6 @@ impl Mesh {
             return;
         }
         self.confirm_addresses();
-        self.note_standbys();
         if !self.routes.linked.lacks_a_validator {
             return;
         }

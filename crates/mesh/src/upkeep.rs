@@ -29,7 +29,9 @@ impl Mesh {
         self.gossip();
         self.keep_clearances();
         let condition = self.board.condition();
-        let lacks_key = condition.trouble() == Some(Absence::NoKey);
+        // A standby says so even while it has another trouble, since its peers must know it before it takes over.
+        let lacks_key =
+            self.credentials.keyring.0.is_empty() || condition.trouble() == Some(Absence::NoKey);
         let (mut keyless, mut unpaired) = (BTreeSet::new(), Vec::new());
         let address = self.discovery.as_ref().and_then(|discovery| discovery.own.as_ref());
         // With hundreds of links each visit misses the cache, so one visit does all that is usual.

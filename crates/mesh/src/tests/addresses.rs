@@ -101,6 +101,18 @@ fn standbys_that_take_over_together_find_each_other() {
 }
 
 #[test]
+fn a_standby_is_noted_while_it_still_catches_up() {
+    let mut nodes = vec![discovering(0, &[])];
+    nodes.push(discovering(1, &[nodes[0].address]));
+    nodes[1].mesh.credentials.keyring = Default::default();
+    nodes[1].mesh.use_new_credentials();
+    *nodes[1].mesh.board.trouble.lock() = Some(keyturn_api::Absence::Behind);
+    run_until(&mut nodes, |nodes| !nodes[0].mesh.board.standbys.lock().is_empty());
+    let expected = [(ValidatorId(1), [nodes[1].address.into()].into())];
+    assert_eq!(*nodes[0].mesh.board.standbys.lock(), expected.into());
+}
+
+#[test]
 fn a_guest_that_is_not_listed_is_told_no_address() {
     let mut nodes = vec![discovering(0, &[])];
     let first = [nodes[0].address];
