@@ -143,7 +143,7 @@ impl Founder {
 }
 
 impl Genesis {
-    /// A classical network of protocol version 1, with the settings that such networks had.
+    /// An open, classical network on the protocol version of new ones, with default settings.
     pub fn new(name: String, time_ms: u64, validators: Vec<Founder>, accounts: Allocation) -> Self {
         Self {
             format: Format,

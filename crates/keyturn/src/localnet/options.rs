@@ -32,7 +32,7 @@ pub struct Init {
     /// The most bytes of a block [default: 67108864, which is the limit]
     #[arg(long, value_name = "BYTES")]
     pub max_block_bytes: Option<u32>,
-    /// The network's first protocol version, which is 6 or later [default: 6]
+    /// The network's first protocol version, which is 6 or later [default: the newest]
     #[arg(long, value_name = "VERSION", value_parser = ceremony::protocol_version)]
     pub protocol_version: Option<ProtocolVersion>,
     /// Make a closed network, on protocol version 7, with a reader in D/reader
