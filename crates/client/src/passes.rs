@@ -11,7 +11,7 @@ use keyturn_chain::AccountId;
 use keyturn_chain::control::GrantPath;
 use keyturn_chain::pass::{KeyProofs, Pass, SignedPass};
 use keyturn_crypto::{Hash, Keyring, Owner, Signer, try_signing};
-use keyturn_files::{FileError, ReaderDir, read_private};
+use keyturn_files::{ReaderDir, read_private_json};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{Error, Result};
@@ -67,9 +67,7 @@ impl Passholder {
 
     /// The bearer of the pass that `keyturn pass new` has written to `file`.
     pub fn from_file(file: &Path) -> Result<Self> {
-        let not_a_pass = |_| FileError::at(file)("it is no file from `keyturn pass new`");
-        let TokenRequest { pass } =
-            serde_json::from_slice(&read_private(file)?).map_err(not_a_pass)?;
+        let TokenRequest { pass } = read_private_json(file, "a file from `keyturn pass new`")?;
         Ok(Self {
             account: pass.0.pass.account,
             means: Means::Signed(pass.0.into()),

@@ -6,6 +6,7 @@ use std::sync::{Mutex, PoisonError};
 use std::{env, fs, io};
 
 use keyturn_crypto::{Keyring, PemError, Scheme, SecretKey};
+use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
 use super::files::{
@@ -299,6 +300,14 @@ pub fn read_private(path: &Path) -> Result<Zeroizing<Vec<u8>>, FileError> {
     read(path).map(Zeroizing::new)
 }
 
+/// As [`read_private`], for JSON. `kind` completes "it is not ...".
+pub fn read_private_json<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<T, FileError> {
+    let bytes = read_private(path)?;
+    let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
+    // The parser's own message could quote the secret.
+    serde_json::from_slice(json).map_err(|_| FileError::at(path)(format!("it is not {kind}")))
+}
+
 /// Takes a group's access away, and says whether the file may then be used. Kubernetes gives a pod's
 /// group access to all files of a volume at each mount.
 fn make_private(path: &Path, owner: u32, mode: u32) -> bool {
@@ -333,6 +342,16 @@ mod tests {
 
     fn new_key() -> SecretKey {
         SecretKey::generate(Scheme::ED25519)
+    }
+
+    #[test]
+    fn a_secret_in_json_may_have_a_byte_order_mark_and_is_never_quoted() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("pass");
+        create_private(&path, "\u{feff}\"sesame\"\r\n".as_bytes()).unwrap();
+        assert_eq!(read_private_json::<String>(&path, "a text").unwrap(), "sesame");
+        let error = read_private_json::<u64>(&path, "a number").unwrap_err().to_string();
+        assert!(error.ends_with("it is not a number") && !error.contains("sesame"), "{error}");
     }
 
     #[test]

@@ -18,7 +18,7 @@ pub use checkpoint::CheckpointFile;
 pub use key_files::{KeyFiles, Stamp, stamp};
 pub use keys::{
     KeyDir, KeyFile, PASSPHRASE_FILE_VARIABLE, PASSPHRASE_VARIABLE, has_other_name, parse_key_name,
-    passphrase_from_environment, piped_passphrase, read_private,
+    passphrase_from_environment, piped_passphrase, read_private, read_private_json,
 };
 pub use lock::DirectoryLock;
 pub use purpose::{Purpose, holds_keys, require_no_wallet};

@@ -61,9 +61,7 @@ impl Credential {
     }
 
     pub fn read(path: &Path) -> Result<Self, FileError> {
-        // The parser's own message could quote the secret.
-        let malformed = |_| FileError::at(path)("it is not a signer's credential");
-        serde_json::from_slice(&keyturn_files::read_private(path)?).map_err(malformed)
+        keyturn_files::read_private_json(path, "a signer's credential")
     }
 
     /// Tells its signer from others, and gives nothing of the secret away.
