@@ -11,8 +11,8 @@ import pytest
 from doctoring import registrar, violations
 
 from faultcheck.driver import changes, closure, scenario
-from faultcheck.judge import gateway_payments, interbank, privacy
-from faultcheck.judge.books import RETURNS, TELLINGS, has_message, words
+from faultcheck.judge import gateway_payments, gateway_service, interbank, privacy
+from faultcheck.judge.books import RETURNS, TELLINGS, has_message, name_of, words
 from faultcheck.judge.facts import Facts
 from faultcheck.judge.verdicts import RULES, apply
 from faultcheck.record import Record
@@ -107,6 +107,17 @@ def an_altered_resend_gets_the_first_status(copy):
 @breaks(gateway_payments.true_status_reports, "no other order")
 def a_resend_is_called_a_conflict(copy):
     copy.change(copy.last("pacs.008"), status=409, answer={"first": {"id": "ab" * 32}})
+
+
+@breaks(gateway_service.answers_in_time, "it had no answer for")
+def a_gateway_is_slow_to_send_a_transfer_and_prompt_with_its_end(copy):
+    def is_held(call):
+        names = {name_of(call, it["reference"]) for it in call.args["body"]["transactions"]}
+        return names <= copy.books.credit_transfers.keys()
+
+    call = copy.last("pacs.008", is_held)
+    # No fault comes before the run.
+    copy.calls = [replace(call, sent=min(it.sent for it in copy.calls) - 600)]
 
 
 @breaks(interbank.end_as_answered, "it has 2 ends")

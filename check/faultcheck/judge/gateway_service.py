@@ -3,8 +3,9 @@
 import json
 import signal
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 
-from keyturn.accounts import Role
+from keyturn.accounts import Entry, Role
 from keyturn.errors import require
 
 from ..record import NOTICE_S, STORE_FAULTS, Exchange
@@ -70,19 +71,26 @@ def answers_in_time(facts: Facts, tally: Tally) -> None:
     for life in books.asked("exit"):
         harms[life.node].append((life.sent, life.sent))
     for call in books.asked(*ROUTES):
-        start = max(call.sent, _holds_end(facts, call))
-        due = min(call.done, start + REQUEST_TIMEOUT_S)
+        held, ended = _wait_for_the_other_bank(facts, call)
+        due = call.sent + REQUEST_TIMEOUT_S
+        due = min(call.done, due + (ended - held) * (held < due))
         if not any(begin < due and call.sent < end + NOTICE_S for begin, end in harms[call.node]):
-            longest = max(longest, took := call.done - start)
+            longest = max(longest, took := call.done - call.sent - (ended - held))
             with tally.case(call):
                 require(took < REQUEST_TIMEOUT_S, f"it had no answer for {took:.1f} s")
     tally.applies = bool(books.entries)
     tally.note = f"longest {longest:.1f} s"
 
 
-def _holds_end(facts: Facts, call: Exchange) -> float:
-    """When the last credit transfer of a pacs.008 was seen to have ended. It waits for the other bank."""
+def _wait_for_the_other_bank(facts: Facts, call: Exchange) -> Span:
+    """The part of a pacs.008's time from the last of its holds to the last of their ends."""
+    books = facts.books
     sent = call.args["body"]["transactions"] if call.route == "pacs.008" else []
-    names = {name_of(call, it["reference"]) for it in sent} & facts.books.credit_transfers.keys()
-    ends = filter(None, map(facts.books.end, names))
-    return max((facts.known.reached(it.height) for it in ends), default=0)
+    names = {name_of(call, it["reference"]) for it in sent} & books.credit_transfers.keys()
+
+    def last_seen(entries: Iterable[Entry | None], since: float) -> float:
+        seen = (facts.known.reached(it.height) for it in entries if it)
+        return min(call.done, max([since, *seen]))
+
+    held = last_seen(map(books.credit_transfers.get, names), call.sent)
+    return held, last_seen(map(books.end, names), held)
