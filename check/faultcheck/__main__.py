@@ -36,7 +36,7 @@ async def _run(args: argparse.Namespace) -> list[Stuck]:
         with forger.running(net) as rival:
             await storms.false_start(net, Random(args.seed))
             release = args.from_release
-            past = await prehistory.live_through(net, release) if release else None
+            past = await prehistory.live_through(net, rival, release) if release else None
 
             async def inject(tap: Tap) -> None:
                 async with (

@@ -56,8 +56,10 @@ async def attempt(
         return {"error": {"code": "crashed", "message": log}}
 
 
-async def keyturn(*arguments: object, release: Path | None = None) -> dict[str, Any]:
-    result = await attempt(*arguments, release=release)
+async def keyturn(
+    *arguments: object, environment: dict[str, str] | None = None, release: Path | None = None
+) -> dict[str, Any]:
+    result = await attempt(*arguments, environment=environment, release=release)
     if "error" in result:
         raise Stuck(f"keyturn {' '.join(map(str, arguments))}: {result['error']}")
     return result

@@ -30,11 +30,12 @@ LEAKS = []
 leaks = registrar(LEAKS)
 
 
-async def migrate(faults, *_):
+async def migrate(faults, forger, *_):
     await faults.back_up(faults.net.nodes)
     await await_rejoin(faults.tap)
     steps = [changes.to_hybrid, changes.to_version_7, *scenario.CLOSING, changes.to_lattice]
-    for step in (*scenario.OPENINGS, *steps, changes.credit_transfers, closure.search_for_names):
+    steps += [changes.credit_transfers, forger.tempt, closure.search_for_names]
+    for step in (*scenario.OPENINGS, *steps):
         await scenario._play(faults, step)
 
 

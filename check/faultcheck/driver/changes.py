@@ -7,7 +7,7 @@ from pathlib import Path
 
 from keyturn.keys import Keys
 
-from ..program import attempt, keyturn, until
+from ..program import Stuck, attempt, keyturn, say, until
 from ..record import REJOIN_LIMIT_S, now
 from ..recorder.closing import await_rejoin
 from ..recorder.iso20022 import CURRENCY
@@ -25,19 +25,37 @@ ISSUER = "test:987"
 
 
 async def upgrade(f: Faults) -> None:
-    """The nodes leave an earlier release in waves, and each mix of the two meets faults."""
+    """The nodes leave an earlier release one by one, and each mix of the two meets faults.
+
+    As many as can be spared then go back together, are needed for a quorum, and upgrade again.
+    """
+    [release] = {*f.net.outdated.values()}
     for first in range(0, len(f.net.nodes), f.spare):
         for episode in (storm, episodes.power_cut, f.random.choice(episodes.STALLS)):
             await episode(f)
-            await await_rejoin(f.tap)
-            await f.blocks(3)
-            await until(f.tap.all_records_are_whole, REJOIN_LIMIT_S, "whole records")
+            await f.recover()
         wave = f.net.nodes[first : first + f.spare]
-        async with f.down(f.random.choice(["stop", "kill"]), wave):
-            for node in wave:
-                await f.net.upgrade(node)
-            await f.blocks(2)
-        await await_rejoin(f.tap)
+        for node in wave:
+            await _change_release(f, f.random.choice(["stop", "kill"]), [node], None)
+        # Only a clean stop leaves a signing record that the earlier release reads.
+        await _change_release(f, "stop", wave, release)
+        async with f.down("kill", f.random.sample(f.others(wave), f.spare)):
+            await f.blocks(episodes.BLOCKS)
+        await f.recover()
+        await _change_release(f, f.random.choice(["stop", "kill"]), wave, None)
+
+
+async def _change_release(f: Faults, kind: str, nodes: list[int], release: Path | None) -> None:
+    say(f"  {nodes} {'go back' if release else 'upgrade'}")
+    async with f.down(kind, nodes):
+        for node in nodes:
+            await f.net.put_on(node, release)
+        await f.blocks(2)
+    await f.recover()
+    # Release 0.4.1 does not name itself.
+    unnamed = {node for node in f.net.nodes if "release" not in f.tap.statuses[node]}
+    if unnamed != f.net.outdated.keys():
+        raise Stuck(f"nodes {sorted(unnamed)} run the earlier release, not {[*f.net.outdated]}")
 
 
 async def to_hybrid(f: Faults) -> None:

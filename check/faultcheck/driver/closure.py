@@ -22,7 +22,7 @@ MEMO = "invoice "
 
 async def close_the_network(f: Faults) -> None:
     """The readers come first, so that the recorder has its tokens when the network closes."""
-    folder, network = f.net.directory, f.net.options
+    network = f.net.options
     for reader in (READER, REMOVED_READER):
         await keyturn("reader", "new", _folder(f, reader))
         listing = ("--add-reader", _folder(f, reader) / "reader.json")
@@ -34,17 +34,24 @@ async def close_the_network(f: Faults) -> None:
         await keyturn("account", "open", wallet, "--from", "test:986", "--amount", 1, *network)
     await await_rejoin(f.tap)
     f.tap.urls = await f.net.open_doors()
-    passes, nodes = {}, [word for url in f.tap.urls for word in ("--node", url)]
-    for who in (READER, REMOVED_READER, NEIGHBOUR, REPLACED_KEYS):
-        file = folder / f"{who}.pass"
-        await keyturn("pass", "new", "--as", _folder(f, who), *nodes, "--out", file, *network)
-        passes[who] = Pass(json.loads(file.read_text())["pass"], accounts.get(who))
+    passes = {
+        who: Pass(await sign_a_pass(f, _folder(f, who)), accounts.get(who))
+        for who in (READER, REMOVED_READER, NEIGHBOUR, REPLACED_KEYS)
+    }
     f.tap.passes, f.tap.as_reader = passes, ("--as", _folder(f, READER))
     await f.back_up(f.net.nodes)
     await await_rejoin(f.tap)
     began, proposal = now(), await propose(f, f.net.nodes, "--close")
     await activate_under_faults(f, 0, episodes.STALLS)
     _report(f, [STRANGER, NEIGHBOUR], began, await activation(f, 0, proposal))
+
+
+async def sign_a_pass(f: Faults, signer: Path) -> str:
+    """It names every node."""
+    file = f.net.directory / f"{signer.name}.pass"
+    nodes = [word for url in f.tap.urls for word in ("--node", url)]
+    await keyturn("pass", "new", "--as", signer, *nodes, "--out", file, *f.net.options)
+    return str(json.loads(file.read_text())["pass"])
 
 
 async def disks_from_before_the_closing(f: Faults) -> None:

@@ -1,6 +1,7 @@
 """Single faults. Each holds for the length of a `with` block, and goes into the timeline."""
 
 import asyncio
+import shutil
 import signal
 from collections.abc import AsyncIterator
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
@@ -9,8 +10,9 @@ from pathlib import Path
 from random import Random
 from typing import TextIO
 
-from ..program import say, until
-from ..record import COMMIT_LIMIT_S, FAILED_WRITES, Fault, now, write_line
+from ..program import say, tool, until
+from ..record import COMMIT_LIMIT_S, FAILED_WRITES, REJOIN_LIMIT_S, Fault, now, write_line
+from ..recorder.closing import await_rejoin
 from ..recorder.tap import Tap
 from .disk import fill
 from .hosts import Direction
@@ -60,12 +62,22 @@ class Faults:
         height = self.tap.height
         await until(lambda: self.tap.height > height, COMMIT_LIMIT_S, f"block {height + 1}")
 
+    async def recover(self) -> None:
+        await await_rejoin(self.tap)
+        # A lost record counts as faulty until the chain has passed all that it had signed.
+        await self.blocks(3)
+        whole = self.tap.all_records_are_whole
+        await until(whole, REJOIN_LIMIT_S, "every mark of a lost record to clear")
+
     async def back_up(self, nodes: list[int]) -> None:
         async with self.paused(nodes):
             for node in nodes:
                 copy = self.net.directory / f"backups/{node}.{len(self._backups[node])}"
                 await self.net.copy_disk(node, copy)
                 self._backups[node].append(copy)
+        # Nodes have the same history, and nothing writes to a backup. This saves three quarters.
+        if nodes == self.net.nodes and shutil.which("hardlink"):
+            await tool("hardlink", "--ignore-time", self.net.directory / "backups")
 
     def backup(self, node: int, newest: bool = False) -> Path:
         return self._backups[node][-1] if newest else self.random.choice(self._backups[node])

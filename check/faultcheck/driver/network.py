@@ -97,7 +97,7 @@ class Network:
         self.environment = store.environment(hosts.store())
         self.options = ("--network", directory / "network.json")
         self.outdated: dict[int, Path] = {}
-        """The program of each node that still runs an earlier release."""
+        """The program of each node that runs an earlier release."""
         self.has_register = False
         self._doors = Relays({})
         self._homes = homes
@@ -237,9 +237,12 @@ class Network:
         await asyncio.to_thread(shutil.rmtree, self.home(node) / "data")
         await self.hosts.flush(node)
 
-    async def upgrade(self, node: int) -> None:
-        """The node must be down, and starts on this release."""
-        del self.outdated[node]
+    async def put_on(self, node: int, release: Path | None) -> None:
+        """The node must be down, and starts on that earlier release, or else on this one."""
+        if release:
+            self.outdated[node] = release
+        else:
+            del self.outdated[node]
         self._configure(node, node)
         await self.hosts.flush(node)
 

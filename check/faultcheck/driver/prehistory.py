@@ -1,13 +1,17 @@
 """What release 0.4.1 leaves behind from protocol version 4, and what this release makes of it."""
 
+import asyncio
+import os
 import shutil
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from ..program import attempt, keyturn
 from ..record import now
 from .faults import Faults
+from .forger import Forger
 from .network import Network
 from .treasury import FUNDS, invoice, prove_balance, repeat_from_backup
 
@@ -31,7 +35,7 @@ class Prehistory:
         await prove_balance(f, self.board)
 
 
-async def live_through(net: Network, release: Path) -> Prehistory:
+async def live_through(net: Network, forger: Forger, release: Path) -> Prehistory:
     """Before the recording, a wallet pays and one draft voids another. Then the version rises to 6."""
     folder, network = net.directory / "prehistory", net.options
     folder.mkdir()
@@ -54,10 +58,20 @@ async def live_through(net: Network, release: Path) -> Prehistory:
         for holder in holders:
             await run("payment", "sign", draft, "--out", draft, "--from", holder, *network)
     await run("payment", "submit", folder / "paid", *network)
-    first_home, others = net.home_options(net.nodes[:1]), net.home_options(net.nodes[1:])
-    for version in (5, 6):
-        made = await run("schedule", "propose", *first_home, "--protocol-version", version)
-        proposal = ("--proposal", made["proposal"])
-        await run("schedule", "approve", *others, *proposal)
-        await run("schedule", "wait", "--node", f"http://{net.hosts.api(0)}", *proposal)
+    await asyncio.gather(
+        _rise_to_6(release, [*map(net.home, net.nodes)], f"http://{net.hosts.api(0)}"),
+        # So that a client could pay there too, and only its anchor keeps it from that.
+        _rise_to_6(release, forger.homes, forger.url, "--min-ready", "0.67"),
+    )
     return Prehistory(folder, payer, first, joint)
+
+
+async def _rise_to_6(release: Path, homes: list[Path], url: str, *terms: str) -> None:
+    # The two chains have one genesis, so no client may remember the forger's.
+    environment = os.environ | {"XDG_STATE_HOME": f"{homes[0].resolve()}-state"}
+    run = partial(keyturn, "schedule", release=release, environment=environment)
+    for version in (5, 6):
+        made = await run("propose", "--home", homes[0], "--protocol-version", version, *terms)
+        proposal = ("--proposal", made["proposal"])
+        await run("approve", "--home", *homes[1:], *proposal)
+        await run("wait", "--node", url, *proposal)

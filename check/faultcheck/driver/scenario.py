@@ -1,7 +1,7 @@
 """The whole run: episodes in three eras, and faults at each change."""
 
-from ..program import say, until
-from ..record import REJOIN_LIMIT_S, now
+from ..program import say
+from ..record import now
 from ..recorder.closing import await_rejoin
 from . import archive, changes, closure, episodes
 from .episodes import Episode
@@ -79,8 +79,7 @@ async def _play_the_eras(f: Faults, forger: Forger, rounds: int, is_closed: bool
         # By now the store has the nodes' only copy, so they must mend it from another node.
         await _play(f, archive.damaged_store)
     await _play(f, archive.inspect_the_store)
-    # The forger's episode reads a wiped node's metrics, and with no ledger that knows no reader.
-    for episode in [] if is_closed else [forger.tempt, *CLOSING]:
+    for episode in [forger.tempt] + CLOSING * (not is_closed):
         await _play(f, episode)
 
 
@@ -90,7 +89,4 @@ async def _play(f: Faults, episode: Episode) -> None:
     next_seed = f.random.random()
     await episode(f)
     f.random.seed(next_seed)
-    await await_rejoin(f.tap)
-    # A lost record counts as faulty until the chain has passed all that it had signed.
-    await f.blocks(3)
-    await until(f.tap.all_records_are_whole, REJOIN_LIMIT_S, "every mark of a lost record to clear")
+    await f.recover()

@@ -70,8 +70,10 @@ class Tap:
         """For the command line. Those of a closed network are on loopback."""
         self.passes: dict[str, Pass] = {}
         """By caller, from just before the network closes. The recorder itself is the `READER`."""
+        self.askers: dict[tuple[int, str], str] = {}
+        """Who asks a node for a route, if not the `READER`."""
         self.as_reader: tuple[object, ...] = ()
-        """The same for the command line."""
+        """The options that make the command line the `READER`."""
         self.nodes = range(len(urls))
         self.height = 0
         """The highest that any node has reported."""
@@ -99,13 +101,13 @@ class Tap:
     async def ask(
         self, node: int, route: str, args: dict[str, Any] | None = None, closing: bool = False
     ) -> Exchange:
-        args = args or {}
-        token = None if route in PUBLIC else await self._token(node, READER)
+        args, who = args or {}, self.askers.get((node, route), READER)
+        token = None if route in PUBLIC else await self._token(node, who)
         sent, limit_s = now(), CLOSING_TIMEOUT_S if closing else REQUEST_TIMEOUT_S
         status, answer, failure = await within(limit_s, self._request(node, route, args, token))
         if self.passes and route not in PUBLIC and _is_refusal(answer):
             # Whether the token had cause to end is one rule's question, for which its age will do.
-            self._tokens.pop((node, READER), None)
+            self._tokens.pop((node, who), None)
             status, answer, failure = 0, token and token.sent, "not permitted"
         exchange = Exchange(node, route, args, sent, now(), status, answer, failure, closing)
         self.write(exchange)
