@@ -73,7 +73,8 @@ async def inspect_the_store(f: Faults) -> None:
     """Each node must serve all history, and the store must then hold it by itself."""
     tap, genesis = f.tap, f.net.directory / GENESIS
     await await_backfill(tap, {node: {} for node in f.net.archivers})
-    for node in f.net.archivers:
+
+    async def inspect(node: int) -> None:
         await audit(tap, node, genesis, "transfers", "served")
         for answer in tap.first_receipts:
             held = {"account": answer["sender"], "reference": answer["reference"]}
@@ -81,6 +82,9 @@ async def inspect_the_store(f: Faults) -> None:
                 tap.ask(node, "transfer", {"id": answer["id"]}, closing=True),
                 tap.ask(node, "reference", held, closing=True),
             )
+
+    # The load goes on, so each audit that waited for another would have more to read.
+    await asyncio.gather(*map(inspect, f.net.archivers))
     height = await _await_archived(f)
     options = ("--genesis", genesis, "--archive", ARCHIVE, "--depth", "transfers", "--to", height)
     began, report = now(), await attempt("audit", *options, environment=f.net.environment)

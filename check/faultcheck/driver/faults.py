@@ -1,7 +1,6 @@
 """Single faults. Each holds for the length of a `with` block, and goes into the timeline."""
 
 import asyncio
-import shutil
 import signal
 from collections.abc import AsyncIterator
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
@@ -10,7 +9,7 @@ from pathlib import Path
 from random import Random
 from typing import TextIO
 
-from ..program import say, tool, until
+from ..program import say, until
 from ..record import COMMIT_LIMIT_S, FAILED_WRITES, REJOIN_LIMIT_S, Fault, now, write_line
 from ..recorder.closing import await_rejoin
 from ..recorder.tap import Tap
@@ -75,9 +74,6 @@ class Faults:
                 copy = self.net.directory / f"backups/{node}.{len(self._backups[node])}"
                 await self.net.copy_disk(node, copy)
                 self._backups[node].append(copy)
-        # Nodes have the same history, and nothing writes to a backup. This saves three quarters.
-        if nodes == self.net.nodes and shutil.which("hardlink"):
-            await tool("hardlink", "--ignore-time", self.net.directory / "backups")
 
     def backup(self, node: int, newest: bool = False) -> Path:
         return self._backups[node][-1] if newest else self.random.choice(self._backups[node])

@@ -1,12 +1,14 @@
 """A test network's homes and processes, with room for one twin."""
 
 import asyncio
+import filecmp
 import json
 import os
 import shutil
 import signal
 import subprocess
 import tempfile
+from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from http.client import HTTPException
@@ -99,6 +101,7 @@ class Network:
         self.outdated: dict[int, Path] = {}
         """The program of each node that runs an earlier release."""
         self.has_register = False
+        self._copied = defaultdict[tuple[str, int], list[str]](list)
         self._doors = Relays({})
         self._homes = homes
         self._prune = prune
@@ -211,8 +214,16 @@ class Network:
         shutil.rmtree(self.directory / "backups", ignore_errors=True)
 
     async def copy_disk(self, node: int, to: Path) -> None:
-        """The node must be paused or down."""
-        await asyncio.to_thread(shutil.copytree, self.home(node) / "data", to)
+        """The node must be paused or down. Equal files share their room, so write to no copy."""
+
+        def copy(source: str, target: str) -> None:
+            alike = self._copied[Path(source).name, Path(source).stat().st_size]
+            if same := next((it for it in alike if filecmp.cmp(source, it, shallow=False)), None):
+                Path(target).hardlink_to(same)
+            else:
+                alike.append(shutil.copy2(source, target))
+
+        await asyncio.to_thread(shutil.copytree, self.home(node) / "data", to, copy_function=copy)
 
     async def install(
         self, node: int, source: Path, data: Path | None, validator: int | None = None

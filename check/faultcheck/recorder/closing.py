@@ -2,6 +2,8 @@
 
 import asyncio
 from collections.abc import Iterable
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +15,7 @@ from ..record import REJOIN_LIMIT_S, now
 from .tap import Tap
 
 BODIES_AT_ONCE = 10
+BODY_READERS = 8
 
 
 async def await_rejoin(tap: Tap) -> None:
@@ -84,9 +87,19 @@ async def read_chain(tap: Tap) -> None:
 
 
 async def _read_bodies(tap: Tap, first: int) -> None:
-    while first <= tap.height:
-        span = {"from": first, "to": min(tap.height, first + BODIES_AT_ONCE - 1)}
-        first += len(await _from_any(tap, 0, "bodies", span))
+    starts = iter(range(first, tap.height + 1, BODIES_AT_ONCE))
+
+    async def read() -> None:
+        for start in starts:
+            span = {"from": start, "to": min(tap.height, start + BODIES_AT_ONCE - 1)}
+            while span["from"] <= span["to"]:
+                bodies = await _from_any(tap, 0, "bodies", span)
+                span = span | {"from": span["from"] + len(bodies)}
+
+    # One process takes minutes to decode a million transfers.
+    with ProcessPoolExecutor(BODY_READERS, get_context("spawn")) as tap.decoders:
+        await asyncio.gather(*(read() for _ in range(BODY_READERS)))
+    tap.decoders = None
 
 
 def _earliest(tap: Tap, node: int, kind: str) -> int | None:

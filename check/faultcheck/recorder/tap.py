@@ -4,6 +4,7 @@ import asyncio
 import json
 import re
 from collections.abc import Awaitable
+from concurrent.futures import Executor
 from dataclasses import dataclass
 from itertools import count
 from typing import Any, TextIO
@@ -93,6 +94,8 @@ class Tap:
         self.has_banks = False
         self.credit_transfers = 0
         """How many the paid banks have dealt with."""
+        self.decoders: Executor | None = None
+        """For bodies, in place of a thread."""
         self._addresses = urls
         self._tokens: dict[tuple[int, str], Exchange] = {}
         self._session = session
@@ -185,7 +188,8 @@ class Tap:
             if route == "commits" and response.ok:
                 return response.status, await _first_lines(response)
             if route == "bodies" and response.ok:
-                return response.status, [*map(_gist, decode_frames(Body, await response.read()))]
+                loop, frames = asyncio.get_running_loop(), await response.read()
+                return response.status, await loop.run_in_executor(self.decoders, _gists, frames)
             if route == "metrics" and response.ok:
                 gauges = GAUGES.findall(await response.text())
                 return response.status, {name: int(value) for name, value in gauges}
@@ -229,6 +233,10 @@ async def _first_lines(response: aiohttp.ClientResponse) -> list[Any]:
         if data.count(b"\n") >= STREAM_LINES:
             return [parse(line) for line in data.split(b"\n")[:STREAM_LINES]]
     raise EOFError
+
+
+def _gists(frames: bytes) -> list[dict[str, Any]]:
+    return [*map(_gist, decode_frames(Body, frames))]
 
 
 def _gist(body: Body) -> dict[str, Any]:
