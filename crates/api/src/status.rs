@@ -62,6 +62,12 @@ pub struct Status {
 pub const STRANDED: &str = "the node has no link to a validator that votes among its peers, so it can \
     neither pass on payments nor tell how far the chain has got; `peers` in its config.toml must name one";
 
+/// What a node tells them while a closed network gives it only headers.
+pub const SHUT_OUT: &str = "the network is closed, and no peer knows this node's keys as a \
+    validator's or a reader's. A follower needs the setting `reader`, or `keyturn key certify`. A \
+    validator that has missed a late-key window runs `keyturn key replace` and `keyturn key claim` \
+    with `--node` and the URL of another validator's node";
+
 /// The process that may sign for a validator, as of the node's last block.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Seat {

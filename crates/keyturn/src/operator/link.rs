@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keyturn_api::{ErrorCode, ScheduleReport, StateQuery, Status, Validators, paths};
+use keyturn_api::{ErrorCode, SHUT_OUT, ScheduleReport, StateQuery, Status, Validators, paths};
 use keyturn_chain::control::view::{Ending, GovernanceView, Stage};
 use keyturn_chain::control::{Control, ProposalId, Ruling};
 use keyturn_chain::{Era, Height};
@@ -16,7 +16,7 @@ use crate::output::progress;
 use crate::timeout::Timeout;
 
 pub(super) const PAUSE: Duration = Duration::from_millis(100);
-/// Enough for a node that has just been started to open its port.
+/// Enough for a node that has just been started to open its port, and to show its peers its keys.
 const UNREACHABLE_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a command that also answers in a halt waits for its node to show that it is current.
 const CURRENT_PATIENCE: Duration = Duration::from_secs(3);
@@ -33,6 +33,12 @@ pub async fn last_schedule(node: &Node) -> Result<ScheduleReport, Error> {
         }
         answer => answer,
     }
+}
+
+/// Whether the node is down, or shut out of a closed network. Waiting mends neither.
+fn needs_its_operator(error: &Error) -> bool {
+    matches!(error, Error::Unreachable { .. })
+        || matches!(error, Error::Api { error, .. } if error.message == SHUT_OUT)
 }
 
 /// A node, and any others that may stand in while it fails.
@@ -226,8 +232,10 @@ impl NodeAccess {
         loop {
             for (place, node) in (1..).zip(&self.nodes) {
                 match request(node.clone()).await {
-                    Err(Error::Unreachable { .. })
-                        if place < self.nodes.len() || reached.elapsed() < UNREACHABLE_PATIENCE => {
+                    Err(error) if needs_its_operator(&error) => {
+                        if place == self.nodes.len() && reached.elapsed() >= UNREACHABLE_PATIENCE {
+                            return Err(error);
+                        }
                     }
                     Err(error) if error.api_code().is_some_and(ErrorCode::is_transient) => {
                         reached = Instant::now();

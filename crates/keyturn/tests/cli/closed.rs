@@ -123,6 +123,35 @@ fn a_closed_network_goes_through_both_migrations_and_waves_and_lets_all_its_own_
 }
 
 #[test]
+fn a_laggard_past_its_window_is_told_to_ask_another_node_and_so_gets_back_in() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&closed(4));
+    sandbox.ok(&format!("key register {} --scheme ml-dsa-65", homes(0..3)));
+    let id = pass(&sandbox, 0..3, "--suite hybrid --min-ready 0.67 --late-key-epochs 1");
+    activation(&sandbox, &net, &id);
+    is_shut_out(&sandbox, &net, &net.node(3).unwrap());
+
+    let replace = "key replace --home net/node3 --out new.json";
+    let advice = sandbox.fails("catching_up", replace);
+    assert!(advice.contains("with `--node` and the URL of another validator's node"), "{advice}");
+
+    let other = format!("--node {}", api(&net, 0));
+    let keys = text(&sandbox.ok(&format!("{replace} {other}")), "keys");
+    fs::write(sandbox.path("grants.csv"), format!("holder,old_keys,new_keys\n3,,{keys}\n"))
+        .unwrap();
+    let grant = "--grant-keys grants.csv";
+    let id = sandbox.ok(&format!("schedule propose --home net/node0 {grant} --min-ready 0.67"));
+    let id = text(&id, "proposal");
+    sandbox.ok(&format!("schedule approve {} --proposal {id} {grant}", homes(1..3)));
+    activation(&sandbox, &net, &id);
+    sandbox.ok(&format!("key claim --home net/node3 {grant} {other}"));
+    until("it votes", || reason(&net, 3).is_none());
+    // No block commits without its vote.
+    net.kill(&[2]).unwrap();
+    sandbox.ok("transfer --from test:0 --to test:1 --amount 2");
+}
+
+#[test]
 fn closing_a_loaded_network_shuts_out_its_followers_until_they_are_let_in() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&at_version(7, quick(4)));

@@ -62,7 +62,7 @@ impl App {
 
     pub fn require_caught_up(&self) -> Result<(), ApiError> {
         let vouched_for = admission::require_caught_up(&self.handle.view.borrow().status);
-        vouched_for.map_err(|error| self.blame_disk(error))?;
+        vouched_for.map_err(|error| self.name_the_cause(error))?;
         match self.is_caught_up() {
             true => Ok(()),
             false if self.lacks_references() => Err(admission::lacks_references()),
@@ -82,13 +82,13 @@ impl App {
 
     fn lacks(&self, known: Height) -> ApiError {
         let cause = format!("the node is catching up with block {known}");
-        self.blame_disk(ErrorCode::CatchingUp.because(cause))
+        self.name_the_cause(ErrorCode::CatchingUp.because(cause))
     }
 
-    /// A node that waits for its disk is behind too, but the disk is what its operator must hear of.
-    pub fn blame_disk(&self, error: ApiError) -> ApiError {
-        match self.disk_trouble() {
-            Some(disk) if error.code == ErrorCode::CatchingUp => error.code.because(disk),
+    /// A node that waits for its disk, or is shut out, is behind too. Its operator must hear why.
+    pub fn name_the_cause(&self, error: ApiError) -> ApiError {
+        match self.disk_trouble().map(|it| it.to_string()).or_else(|| self.shut_out()) {
+            Some(cause) if error.code == ErrorCode::CatchingUp => error.code.because(cause),
             _ => error,
         }
     }

@@ -2,17 +2,20 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use keyturn_api::{Earliest, Seat, Status};
+use keyturn_api::{Earliest, SHUT_OUT, Seat, Status};
 use keyturn_protocol::executor::Reached;
 use keyturn_storage::{ChainReader, Proofs};
 
 use super::App;
 use super::hindrance::Hindrance;
-use crate::runtime::SHUT_OUT;
 
 impl App {
     pub fn stands_by(&self) -> bool {
         self.handle.stands_by.load(Relaxed)
+    }
+
+    pub fn shut_out(&self) -> Option<String> {
+        self.handle.board.is_shut_out.load(Relaxed).then(|| SHUT_OUT.to_owned())
     }
 
     pub fn status(&self) -> Status {
@@ -21,8 +24,7 @@ impl App {
         let hindrance = self.hindrance(&replica);
         let is_held = hindrance.as_ref().is_some_and(Hindrance::is_held_back);
         let reason = hindrance.map(|it| {
-            let shut_out = self.handle.board.is_shut_out.load(Relaxed).then(|| SHUT_OUT.to_owned());
-            self.handle.damage().or(shut_out).unwrap_or_else(|| it.to_string())
+            self.handle.damage().or_else(|| self.shut_out()).unwrap_or_else(|| it.to_string())
         });
         // Before the height, so that it is never an older height that is said to be caught up.
         let caught_up = self.is_caught_up();

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
+use keyturn_api::SHUT_OUT;
 use keyturn_chain::Committee;
 use keyturn_chain::pass::{KeyProofs, LinkWarrant};
 use keyturn_client::each_alone;
@@ -22,9 +23,6 @@ const PERIOD: Duration = Duration::from_millis(200);
 const SIGNER_PERIODS: u64 = 5;
 /// A start takes a moment to show its keys, which is no cause for a warning.
 const SHUT_OUT_PERIODS: u32 = 25;
-
-pub const SHUT_OUT: &str = "the network is closed, and no peer knows this node's keys as a \
-    validator's or a reader's. A follower needs the setting `reader`, or `keyturn key certify`";
 
 /// All the keys that may let this node read a closed network.
 #[derive(Clone)]

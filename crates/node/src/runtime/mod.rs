@@ -39,7 +39,7 @@ use keyturn_signer::Credential;
 use keyturn_storage::{ChainReader, ChainWriter, Guard, Proofs};
 use keyturn_store::{ChainStore, DiskProbe, Keeper};
 use link_keys::LinkKeeper;
-pub(crate) use link_keys::{OwnKeys, SHUT_OUT};
+pub(crate) use link_keys::OwnKeys;
 use links::SyncMail;
 use net::Net;
 use post::Post;

@@ -49,7 +49,7 @@ pub async fn genesis(State(app): State<Arc<App>>) -> Json<Arc<Genesis>> {
 #[utoipa::path(get, path = paths::READY, tag = "node", responses((status = OK, body = Health)))]
 pub async fn ready(State(app): State<Arc<App>>) -> Answer<Json<Health>> {
     app.require_caught_up()?;
-    app.admission.look(Admission::require_fit).map_err(|error| app.blame_disk(error))?;
+    app.admission.look(Admission::require_fit).map_err(|error| app.name_the_cause(error))?;
     let block_time = app.block_time();
     let cause = match app.seen.lock().last_commit.map(|at| at.elapsed()) {
         None => "the node has seen no commit since it started".to_owned(),

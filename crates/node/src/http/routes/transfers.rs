@@ -56,7 +56,7 @@ pub async fn submit(
         .admission
         .drive(|admission, _| admission.require_room(Client::at(payload.connection.address)));
     app.require_caught_up()?;
-    room.map_err(|error| app.blame_disk(error))?;
+    room.map_err(|error| app.name_the_cause(error))?;
     match payload.form {
         Form::Binary => submit_binary(&app, caller, payload, query.joint_proofs.unwrap_or(false)),
         Form::Json if query.joint_proofs == Some(true) => {
