@@ -136,7 +136,7 @@ impl Pool {
             // A silent node must not keep the others from being asked again.
             let may_repeat = next.is_none()
                 && start.elapsed() < MOST_PATIENCE
-                && failures.values().any(Error::is_passing);
+                && failures.values().any(may_be_back);
             tokio::select! {
                 answer = asked.next() => match answer {
                     None => return Err(Error::of_all(failures.into_values())),
@@ -149,7 +149,7 @@ impl Pool {
                 },
                 () = self.wait_out(patience), if next.is_some() => {}
                 () = sleep(LEAST_PATIENCE), if may_repeat => {
-                    let passing = failures.extract_if(.., |_, error| error.is_passing());
+                    let passing = failures.extract_if(.., |_, error| may_be_back(error));
                     asked.extend(passing.map(|(node, _)| ask(node)));
                 }
             }
@@ -173,6 +173,11 @@ impl Pool {
         };
         answer.inspect(|_| self.note_read(node, sent))
     }
+}
+
+/// After a power cut, some connections break at once and others only fall silent.
+fn may_be_back(failure: &Error) -> bool {
+    failure.is_passing() || matches!(failure, Error::Unreachable { .. })
 }
 
 #[cfg(test)]
@@ -205,17 +210,20 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_node_that_was_catching_up_is_asked_again_while_another_is_silent() {
+    async fn a_node_that_was_catching_up_or_away_is_asked_again_while_another_is_silent() {
         let nodes = (1..=2).map(|port| Node::new(&format!("http://127.0.0.1:{port}")).unwrap());
-        let (pool, start) = (Pool::new(nodes.collect()).unwrap(), Instant::now());
-        let read = async |node: Node| match node.url() == pool.nodes[0].url() {
-            true => std::future::pending().await,
-            false if start.elapsed().as_secs() < 3 => {
-                Err(node.lacks(ErrorCode::CatchingUp, "soon"))
-            }
-            false => Ok(()),
-        };
-        timeout(Duration::from_secs(4), pool.ask(read)).await.unwrap().unwrap();
+        let pool = Pool::new(nodes.collect()).unwrap();
+        let behind = pool.nodes[1].lacks(ErrorCode::CatchingUp, "soon");
+        let away = Error::Unreachable { node: "the second".into(), cause: "broken pipe".into() };
+        for failure in [behind, away] {
+            let start = Instant::now();
+            let read = async |node: Node| match node.url() == pool.nodes[0].url() {
+                true => std::future::pending().await,
+                false if start.elapsed().as_secs() < 3 => Err(failure.clone()),
+                false => Ok(()),
+            };
+            timeout(Duration::from_secs(4), pool.ask(read)).await.unwrap().unwrap();
+        }
     }
 
     #[tokio::test(start_paused = true)]
