@@ -92,7 +92,7 @@ async def treasury(f: Faults) -> None:
         steps["new holders"] = await submit("keys")
         await draft("last", *single, "LAST-1")
         stolen = ("payment", "sign", folder / "last", "--from", cy, "--out", folder / "stolen")
-        steps["replaced holder"] = await attempt(*stolen, *network)
+        steps["replaced holder"] = await attempt(*stolen, *reading)
         await sign("last", dee, bob)
         steps["last payment"] = await submit("last")
     await await_rejoin(f.tap)
