@@ -5,7 +5,7 @@ import math
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
-from ..program import attempt, until
+from ..program import Stuck, attempt, until
 from ..record import GENESIS, REJOIN_LIMIT_S, now
 from ..recorder.closing import audit, await_backfill, await_rejoin
 from .faults import Faults, Held
@@ -14,6 +14,7 @@ from .store import ARCHIVE, Trouble, garbled
 
 # The docs promise no alert for a store that is only slow.
 SLOW = (Trouble.HUNG, Trouble.MUTE)
+DAMAGED_EPOCHS = 3
 
 
 async def failing_store(f: Faults) -> None:
@@ -59,14 +60,28 @@ def _troubled(f: Faults, trouble: Trouble, kind: str = "") -> Held:
 
 async def damaged_store(f: Faults) -> None:
     """It loses one of the first epochs' bodies, and changes a byte of another's."""
-    await f.blocks(max(0, 3 * EPOCH_BLOCKS - f.tap.height))
+    await f.blocks(max(0, DAMAGED_EPOCHS * EPOCH_BLOCKS - f.tap.height))
     await _await_archived(f)
     objects = f.net.store.objects
-    first = sorted(key for key in objects if key.endswith(".bodies"))[:3]
+    first = sorted(key for key in objects if key.endswith(".bodies"))[:DAMAGED_EPOCHS]
     lost, changed = f.random.sample(first, 2)
     async with f.noted("damaged_store", f.net.archivers):
         del objects[lost]
         objects[changed] = garbled(objects[changed])
+
+
+async def spare_a_copy(f: Faults, lost: list[int]) -> None:
+    """If only nodes that prune keep their disks, they first read what the store may have damaged.
+
+    Nothing promises that they have found that by themselves, and no copy would be left to mend it from.
+    """
+    if all(map(f.net.prunes, f.others(lost))):
+        first = ("--depth", "transfers", "--to", DAMAGED_EPOCHS * EPOCH_BLOCKS - 1)
+        options = ("--genesis", f.net.directory / GENESIS, *first, *f.tap.as_reader)
+        for node in f.net.archivers:
+            report = await attempt("audit", "--node", f.tap.urls[node], *options)
+            if not report.get("ok"):
+                raise Stuck(f"node {node} has not mended its archive: {report}")
 
 
 async def inspect_the_store(f: Faults) -> None:

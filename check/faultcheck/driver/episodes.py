@@ -7,6 +7,7 @@ from contextlib import AsyncExitStack, asynccontextmanager
 from ..program import attempt, keyturn, until
 from ..record import COMMIT_LIMIT_S, GENESIS, NOTICE_S, REJOIN_LIMIT_S, now
 from ..recorder.closing import audit, await_backfill, await_rejoin
+from .archive import spare_a_copy
 from .faults import Faults
 from .network import EPOCH_BLOCKS
 from .payroll import payroll
@@ -147,6 +148,7 @@ async def every_disk_fails(f: Faults) -> None:
 async def held_back(f: Faults) -> None:
     """Past the fault bound, but the nodes that stay up hold the votes that the disks lose."""
     lost = f.pick(f.spare + 1)
+    await spare_a_copy(f, lost)
 
     def decided() -> bool:
         voting = any(f.tap.statuses[node].get("voting") for node in lost)
