@@ -6,7 +6,7 @@ import os
 import signal
 import sys
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from random import Random
 
@@ -23,6 +23,7 @@ from .recorder.session import record
 from .recorder.tap import Tap
 
 BACKGROUND_RUN_S = 10
+DRIVER_NICENESS = -15
 
 
 async def _run(args: argparse.Namespace) -> list[Stuck]:
@@ -99,6 +100,13 @@ async def _conduct(args: argparse.Namespace) -> list[Stuck]:
                     await part.play(tap, timeline, over)
 
         return await record(part.net.directory, [], args.out, args.seed, args.rate, play)
+
+
+def _go_first() -> None:
+    """The links, the store and the clock of every limit are in this thread. No child inherits this."""
+    with suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_OTHER | os.SCHED_RESET_ON_FORK, os.sched_param(0))
+        os.setpriority(os.PRIO_PROCESS, 0, DRIVER_NICENESS)
 
 
 def _judge(directory: Path, timeline: Path | None, partial: bool, timed: bool) -> bool:
@@ -183,6 +191,8 @@ def main(argv: list[str] | None = None) -> int:
             words, hosts = sys.argv[1:] if argv is None else argv, args.validators + 1
             return machines.enclose(words, hosts, args.round_trip_ms)
         args.out.mkdir(parents=True)
+        if args.command == "run" and args.timed:
+            _go_first()
         # The clients' anchors of a test network do not belong in the user's home.
         os.environ["XDG_STATE_HOME"] = str(args.out.resolve() / "state")
         failures = asyncio.run(
