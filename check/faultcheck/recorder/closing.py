@@ -98,8 +98,11 @@ async def _read_bodies(tap: Tap, first: int) -> None:
 
     # One process takes minutes to decode a million transfers.
     with ProcessPoolExecutor(BODY_READERS, get_context("spawn")) as tap.decoders:
-        await asyncio.gather(*(read() for _ in range(BODY_READERS)))
+        # The others read on if one is stuck, so that the judge lacks only those bodies.
+        readers = [asyncio.create_task(read()) for _ in range(BODY_READERS)]
+        await asyncio.wait(readers)
     tap.decoders = None
+    await asyncio.gather(*readers)
 
 
 def _earliest(tap: Tap, node: int, kind: str) -> int | None:
