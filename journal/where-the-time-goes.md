@@ -414,3 +414,39 @@ The first of these has the seed of f36c8013's 8.0 s above, on other hosts. That 
 1. Does the whole migration run, of 600 s and eight waves, meet its targets on one core? And what do the three rows of one core gain beside 0.4.1 on the same hosts? Every earlier run of this release was short, and had no 0.4.1 beside it.
 2. What do 500 validators do now that late blocks cause less work? One machine cannot hold them.
 3. On four cores, does the release meet the national run's worst ten seconds, once the load's first seconds are mended? What follows a halt, and what stands in the way of 400,000 a second?
+
+### What they showed on one core
+
+One set of machines with IFMA made these runs in turn, on hosts that withheld 3 to 12% at the median and 33 to 60% at the worst. The new build is b27529e9, which lacks only [the last fixes](first-seconds.md) of the release.
+Each pair shares its seed and a genesis of version 6. The migration run is whole, and the others have three waves and both activations in 195 s. All passed their audit and lost nothing.
+
+| 3,000 a second | Seed | Median, ms | p99 (the limit) | Worst ten seconds | Sent again | The waves vote again, s: half; the last | The most that a return raised the p99 |
+|---|---|---|---|---|---|---|---|
+| The migration run | 3081343395 | 618 | **970** (735) | **1,316** | 0.9% | **4.2 to 4.9; 6.8 to 9.4** | 1.10 times |
+| The same on 0.4.1 | | 638 | 1,074 | 1,784 | 1.2% | 4.8 to 5.8; 8.2 to 11.7 | 1.73 |
+| Lattice accounts | 1052966998 | 1,192 | **2,784** (735) | 3,707 | 8.5% | 5.6 to 6.1; 8.7 to 11.5 | 1.15 |
+| The same on 0.4.1 | | 1,165 | 3,936 | 8,295 | 31.5% | 7.6 to 9.6; 11.7 to 16.9 | 2.04 |
+| Blocks of 250 ms | 3050494429 | 613 | **1,397** (490) | 2,408 | 1.5% | 4.8 to 6.1; 7.6 to 12.4 | 1.17 |
+| The same on 0.4.1 | | 640 | 1,296 | 1,909 | 1.9% | 4.8 to 6.2; 8.0 to 10.4 | 1.13 |
+
+| While a wave is down: ms after due; half; 90%; the last | The migration run | On 0.4.1 | Lattice accounts | On 0.4.1 | Blocks of 250 ms | On 0.4.1 |
+|---|---|---|---|---|---|---|
+| Has the draft and its batches | 56; 61; 83 | 60; 66; 101 | 203; 236; 339 | 143; 170; 196 | 103; 123; 150 | 55; 70; 85 |
+| Has verified and executed | 74; 88; 201 | 78; 98; 226 | 237; 320; 591 | 167; 208; 452 | 123; 144; 246 | 74; 94; 225 |
+| Sends commit | 150; 163; 240 | 172; 185; 290 | 538; 584; 673 | 378; 416; 564 | 212; 237; 324 | 188; 205; 304 |
+| Has the certificate (the limit is 120) | 218; 232; 310 | 247; 262; 358 | 630; 681; 797 | 518; 552; 645 | 297; 320; 405 | 272; 290; 369 |
+| Has stored the block | 227; 246; 340 | 256; 275; 397 | 658; 712; 920 | 534; 575; 691 | 305; 330; 463 | 280; 300; 406 |
+| Blocks a second | 2.00 | 2.00 | 1.68 | 1.56 | 3.64 | 2.80 |
+| Computing in the node; outside it; idle | 18%; 18%; 58% | 19%; 18%; 55% | 39%; 27%; 23% | 42%; 25%; 24% | 24%; 25%; 44% | 23%; 23%; 47% |
+| The last tenth to prepare lost most to: batches; executing | 16%; 75% | 19%; 75% | 33%; 61% | 34%; 61% | 47%; 44% | 34%; 61% |
+| Of their core, their hosts withheld | 21% | 25% | 17% | 15% | 16% | 17% |
+
+A late block of the new build stays due at its old time, by [its arrears](cycle.md#arrears), and one of 0.4.1 does not. So where blocks are late, the two builds' times after due cannot be compared, and the blocks a second can.
+
+**What stands in the way on one core:**
+
+- **The migration run** is 1.3 times its limit, and its machines mostly wait. With a wave down, a quorum needs nearly every live voter, and the last tenth execute on hosts that withhold a fifth of their core. That makes the certificate 98 ms late.
+  With all up and classical votes, two seconds have a p99 of about 835 ms. The rest is single slow blocks, the 0.5 to 0.8% of payments that miss a block, and the 0.9% that clients send again.
+- **With lattice accounts the machines are busy.** The node takes 39% of the core, sending and the tunnels 27%, and the host 9%. While a wave returns, 14% is idle. The slowest voters then need over half a second to verify and execute, and the chain makes 1.4 to 1.7 blocks a second.
+- **Blocks of 250 ms gained nothing in the tail, and this pair is worse than 0.4.1's.** A certificate takes about as long as the interval. We keep 3.6 blocks a second where 0.4.1 keeps 2.8, which shortens the median by 4%. The new build's worst ten seconds are those of the silent loss.
+- **A return** takes a fifth less time than on 0.4.1 in the migration run, and misses its target by 1.4 s at the median. [Its phases](returning.md#what-is-left) are loading the state, redoing blocks and claiming the seat.
