@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use keyturn::commands::block_on;
+use keyturn::localnet::Localnet;
 use keyturn_store::KnownKeys;
 
 use crate::history::{new_home, start_home, stop_home};
@@ -26,6 +28,46 @@ fn a_follower_that_was_started_in_a_halt_can_be_exported_and_audited() {
     sandbox.ok("audit --genesis net/genesis.json --archive saved --to 19");
 }
 
+/// Waits until the node says that it has voted above its blocks, and returns that height.
+fn named_vote(net: &Localnet, node: usize) -> u64 {
+    let mut named = None;
+    until("it names its vote", || {
+        named = reason(net, node).and_then(|why| {
+            let rest = why.strip_prefix("catching up: it has voted at height ")?;
+            rest.split_once(',')?.0.parse().ok()
+        });
+        named.is_some()
+    });
+    named.unwrap()
+}
+
+#[test]
+fn nodes_whose_stores_are_rolled_back_beside_their_records_name_their_votes() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.stopped_network(&quick(2));
+    let in_each = |script: &str| {
+        for node in 0..2 {
+            let mut shell = sandbox.command("sh");
+            shell.args(["-c", script]).current_dir(net.home(node).data_dir());
+            assert!(shell.status().unwrap().success());
+        }
+    };
+    // In the first copy the seats are vacant, and in the second they are an earlier run's.
+    for copy in ["first", "second"] {
+        in_each(&format!("tar --exclude='./signing.*' -cf ../{copy}.tar ."));
+        block_on(net.up()).unwrap();
+        wait_blocks(&net, 0, 5);
+        net.down().unwrap();
+    }
+    for copy in ["second", "first"] {
+        in_each("find . -mindepth 1 -maxdepth 1 ! -name 'signing.*' -exec rm -r {} +");
+        in_each(&format!("tar -xf ../{copy}.tar"));
+        net.start(&[0, 1]).unwrap();
+        (0..2).for_each(|node| assert!(named_vote(&net, node) >= height(&net, node) + 5));
+        net.down().unwrap();
+    }
+}
+
 #[test]
 fn a_node_that_has_voted_on_blocks_that_nobody_has_says_so() {
     let sandbox = Sandbox::new();
@@ -39,15 +81,7 @@ fn a_node_that_has_voted_on_blocks_that_nobody_has_says_so() {
         fs::rename(sandbox.path("lost").join(kept), data.join(kept)).unwrap();
     }
     net.start(&[0]).unwrap();
-    let mut named = None;
-    until("it names its vote", || {
-        named = reason(&net, 0).and_then(|why| {
-            let rest = why.strip_prefix("catching up: it has voted at height ")?;
-            rest.split_once(',')?.0.parse::<u64>().ok()
-        });
-        named.is_some()
-    });
-    assert!(named >= Some(reached));
+    assert!(named_vote(&net, 0) >= reached);
 
     // The runbook's last resort.
     net.down().unwrap();

@@ -43,7 +43,7 @@ impl App {
             (standing, Some(cause)) => Hindrance::Signer(standing, cause),
             (Standing::Voting, None) if self.lacks_references() => Hindrance::LacksReferences,
             (Standing::Voting, None) => return None,
-            (Standing::CatchingUp, None) if replica.stalled && self.lacks_voted_blocks(replica) => {
+            (_, None) if self.waits_for_voted_blocks(replica) => {
                 Hindrance::LacksVotedBlocks(self.handle.voted_at)
             }
             (Standing::CatchingUp, None) if self.waits_with_its_record() => {
@@ -80,6 +80,19 @@ impl App {
             Standing::NotAMember => Absence::Silent,
             Standing::Stopping => Absence::Stopping,
         })
+    }
+
+    /// Whether its standing promises a vote that no wait brings, in a halt below its own last vote.
+    fn waits_for_voted_blocks(&self, replica: &Status) -> bool {
+        replica.stalled
+            && match replica.standing {
+                Standing::CatchingUp => self.lacks_voted_blocks(replica),
+                // Its peers have answered, so it does not wait for them to bring even the last block.
+                Standing::Claiming | Standing::Waiting(_) => {
+                    replica.open_height < self.handle.voted_at
+                }
+                _ => false,
+            }
     }
 
     pub fn lacks_voted_blocks(&self, replica: &Status) -> bool {
