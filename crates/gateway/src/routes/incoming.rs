@@ -12,14 +12,11 @@ use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 
-use crate::refusal::{Answer, Refusal};
+use super::polling::{ENOUGH_ENTRIES, ENOUGH_TIME, patience};
+use crate::refusal::Answer;
 use crate::wire::{IncomingAnswer, Line};
 use crate::{App, cursor, paths};
 
-const MAX_WAIT: Duration = Duration::from_secs(30);
-/// An answer takes no further page once it has this many payments, or has read for this long.
-const ENOUGH_PAYMENTS: usize = 10_000;
-const ENOUGH_TIME: Duration = Duration::from_secs(5);
 /// A caller that is at most this far behind, and will wait this long, gets a node's pushed pages at once.
 const FEW_BLOCKS: u64 = 2;
 const LONG_WAIT: Duration = Duration::from_secs(1);
@@ -43,10 +40,8 @@ pub async fn incoming(
     State(app): State<Arc<App>>,
     Query(after): Query<After>,
 ) -> Answer<Json<IncomingAnswer>> {
-    let wait = Duration::try_from_secs_f64(after.wait.unwrap_or_default());
-    let wait = wait.map_err(|_| Refusal::malformed("wait: expected a number of seconds"))?;
-    let (light, account, end) =
-        (app.light(), app.teller().account(), Instant::now() + wait.min(MAX_WAIT));
+    let wait = patience(after.wait)?;
+    let (light, account, end) = (app.light(), app.teller().account(), Instant::now() + wait);
     let roles = if after.holds { &[Role::Receiver, Role::Creditor][..] } else { &[Role::Receiver] };
     let read = async {
         let start = match after.cursor.as_deref().unwrap_or_default() {
@@ -80,7 +75,7 @@ async fn catch_up(app: &App, cursor: Cursor, roles: &[Role]) -> Answer<(Incoming
     let (light, tip) = (app.light(), app.light().tip().await?.height);
     let _turn = app.lists.acquire().await;
     let (mut found, start) = (Incoming::none_before(cursor), Instant::now());
-    while found.payments.len() < ENOUGH_PAYMENTS
+    while found.payments.len() < ENOUGH_ENTRIES
         && start.elapsed() < ENOUGH_TIME
         && let Some(page) = light.entries_after(found.cursor, tip, roles).await?
     {

@@ -9,6 +9,7 @@ mod issuer;
 mod lookup;
 mod monitoring;
 mod pay;
+mod polling;
 mod statement;
 mod terms;
 

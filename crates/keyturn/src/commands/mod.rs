@@ -1,6 +1,7 @@
 //! One module for each group of commands.
 
 mod account;
+mod asked;
 mod audit;
 mod certify;
 mod checkpoint;

@@ -1,16 +1,14 @@
 //! `keyturn status`.
 
 use std::fmt::{self, Write};
-use std::path::PathBuf;
 
 use keyturn_api::{Absence, Missing, NetworkStatus, Slow, Status, paths};
 use keyturn_client::Node;
-use keyturn_node::Home;
 use serde::Serialize;
 
+use super::asked::Asked;
 use super::block_on;
-use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
-use crate::network::node_urls;
+use crate::failure::Result;
 use crate::output::Report;
 use crate::setting::Setting;
 use crate::timeout::Timeout;
@@ -21,12 +19,8 @@ pub struct Args {
     #[arg(long = "node", value_name = "URL", env = "KEYTURN_NODES", value_delimiter = ',')]
     #[arg(hide_env_values = true)]
     nodes: Vec<Setting<String>>,
-    /// Ask the node of this home
-    #[arg(long, value_name = "H")]
-    home: Option<PathBuf>,
-    /// A test network's network.json, which gives the nodes
-    #[arg(long, value_name = "FILE", env = "KEYTURN_NETWORK")]
-    network: Option<Setting<PathBuf>>,
+    #[command(flatten)]
+    asked: Asked,
     #[command(flatten)]
     timeout: Timeout,
 }
@@ -42,11 +36,7 @@ struct Seen {
 
 impl Args {
     pub fn run(self) -> Result<Report> {
-        let urls = match &self.home {
-            Some(home) => vec![Home::new(home).config().code(BAD_INPUT)?.api_url()],
-            None => node_urls(&self.nodes, self.network.as_ref())?
-                .ok_or_else(|| failure(USAGE, "give --node URL or --home H"))?,
-        };
+        let urls = self.asked.urls(&self.nodes)?;
         let ask = async |url: &String| {
             let node = Node::new(url)?;
             node.status().await?;

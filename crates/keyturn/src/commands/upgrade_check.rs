@@ -1,19 +1,16 @@
 //! `keyturn upgrade-check`.
 
-use std::path::PathBuf;
-
 use futures_util::future::try_join_all;
 use keyturn_api::Status;
 use keyturn_chain::{Genesis, Height};
 use keyturn_client::Node;
 use keyturn_crypto::ProtocolVersion;
-use keyturn_node::Home;
 use serde::Serialize;
 use serde_json::json;
 
+use super::asked::Asked;
 use super::block_on;
-use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
-use crate::network::node_urls;
+use crate::failure::Result;
 use crate::output::Report;
 use crate::setting::Setting;
 use crate::timeout::Timeout;
@@ -24,12 +21,8 @@ pub struct Args {
     #[arg(long = "node", value_name = "URL", env = "KEYTURN_NODES", value_delimiter = ',')]
     #[arg(hide_env_values = true)]
     nodes: Vec<Setting<String>>,
-    /// Ask the node of this home
-    #[arg(long, value_name = "H")]
-    home: Option<PathBuf>,
-    /// A test network's network.json, which gives the nodes
-    #[arg(long, value_name = "FILE", env = "KEYTURN_NETWORK")]
-    network: Option<Setting<PathBuf>>,
+    #[command(flatten)]
+    asked: Asked,
     #[command(flatten)]
     timeout: Timeout,
 }
@@ -53,11 +46,7 @@ enum Obstacle {
 
 impl Args {
     pub fn run(self) -> Result<Report> {
-        let urls = match &self.home {
-            Some(home) => vec![Home::new(home).config().code(BAD_INPUT)?.api_url()],
-            None => node_urls(&self.nodes, self.network.as_ref())?
-                .ok_or_else(|| failure(USAGE, "give --node URL or --home H"))?,
-        };
+        let urls = self.asked.urls(&self.nodes)?;
         let checks = try_join_all(urls.iter().map(|url| check(url)));
         let nodes = block_on(self.timeout.wait_for("every node's answer", checks))?;
         let is_ready = nodes.iter().all(|it| it.obstacle.is_none());

@@ -15,13 +15,9 @@ use utoipa::IntoParams;
 
 use crate::post::{Block, Listed, MessageId, Reader, Stop};
 use crate::refusal::{Answer, Refusal};
+use crate::routes::polling::{ENOUGH_ENTRIES, ENOUGH_TIME, patience};
 use crate::wire::{ErrorBody, InboxAnswer, InboxMessage};
 use crate::{App, cursor, paths};
-
-const MAX_WAIT: Duration = Duration::from_secs(30);
-/// A caller that is behind gets an answer once this many entries are read, or after this long.
-const ENOUGH_ENTRIES: usize = 10_000;
-const ENOUGH_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -61,8 +57,7 @@ pub async fn inbox(
     State(app): State<Arc<App>>,
     Query(after): Query<After>,
 ) -> Answer<Json<InboxAnswer>> {
-    let wait = Duration::try_from_secs_f64(after.wait.unwrap_or_default());
-    let wait = wait.map_err(|_| Refusal::malformed("wait: expected a number of seconds"))?;
+    let wait = patience(after.wait)?;
     let skipped = after.skip.iter().flat_map(|it| it.split(',')).map(|it| app.post.read_id(it));
     let skipped = Option::<Vec<_>>::from_iter(skipped);
     let skipped = skipped.ok_or_else(|| Refusal::malformed("skip: expected ids of this inbox"))?;
@@ -78,7 +73,7 @@ pub async fn inbox(
                 place.map(|(block, position)| Place(block, position)).ok_or(Error::OtherCursor)?
             }
         };
-        app.messages_after(start, wait.min(MAX_WAIT), &skipped).await
+        app.messages_after(start, wait, &skipped).await
     };
     app.read(read).await.map(Json)
 }
