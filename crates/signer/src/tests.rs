@@ -23,6 +23,16 @@ const ME: ValidatorId = ValidatorId(7);
 pub const A: Hash = Hash([0xa; 32]);
 pub const B: Hash = Hash([0xb; 32]);
 pub const STARTING: Claim = Claim::Starting { after: None, last_vote: None };
+
+fn author(keys: &Signer) -> Author {
+    Author {
+        network: NETWORK,
+        validator: ME,
+        sequence: 0,
+        suite: keys.suite(),
+        signer: keys.clone(),
+    }
+}
 pub const VOTING: Claim = Claim::Serving { is_stuck: false, settled_from: None };
 
 /// A signer with a hybrid pair of keys, which runs until the tests end.
@@ -154,13 +164,6 @@ fn each_credential_obtains_only_its_own_kinds_of_statement() {
     let signer = Running::new();
     let nodes = of_suite(&take(&mut signer.lease()).0, Suite::HYBRID);
     let operators = of_suite(&signer.client(Role::Operator).keyring().unwrap(), Suite::HYBRID);
-    let author = |keys: &Signer| Author {
-        network: NETWORK,
-        validator: ME,
-        sequence: 0,
-        suite: Suite::HYBRID,
-        signer: keys.clone(),
-    };
     let approve = |keys| try_signing(|| author(keys).sign(Request::Approve(ProposalId([0; 32]))));
     let ready = |keys| try_signing(|| author(keys).ready(None, Height(10), keys));
     let register = |keys| try_signing(|| author(keys).register(&keys.secrets()[1]));
@@ -202,13 +205,7 @@ fn a_bare_digest_is_signed_only_for_the_operator_and_only_of_a_control_message()
 #[test]
 fn a_node_gets_a_digest_signed_only_if_it_shows_the_report_behind_it() {
     let keys = Signer::from(SecretKey::generate(Scheme::ED25519));
-    let author = Author {
-        network: NETWORK,
-        validator: ME,
-        sequence: 0,
-        suite: keys.suite(),
-        signer: keys.clone(),
-    };
+    let author = author(&keys);
     let fields = |request| (ME, 0u64, keys.suite(), request);
     let report = fields(author.readiness(None, Height(10), &keys));
     let approval = fields(Request::Approve(ProposalId([0; 32])));
@@ -226,13 +223,7 @@ fn a_node_gets_a_digest_signed_only_if_it_shows_the_report_behind_it() {
 fn a_long_report_reaches_the_signer_with_its_digest() {
     let signer = Running::new();
     let keys = of_suite(&take(&mut signer.lease()).0, Suite::HYBRID);
-    let author = Author {
-        network: NETWORK,
-        validator: ME,
-        sequence: 0,
-        suite: keys.suite(),
-        signer: keys.clone(),
-    };
+    let author = author(&keys);
     let proof = Signatures(vec![0; Signer::SHORT_BYTES].into());
     let report = Readiness { proposal: None, activation: Height(10), keys: Vec::new(), proof };
     let version = Rule::SignedDigests.since();

@@ -7,7 +7,7 @@ use keyturn::localnet::free_ports;
 use rustix::process::Signal;
 
 use crate::operators::{Traffic, api};
-use crate::signer::{Signer, Twin, move_key, new_token, operating, succeed, twins};
+use crate::signer::{Signer, Twin, move_key, operating, succeed, twins, with_new_token};
 use crate::support::{Sandbox, quick, until, wait_blocks};
 
 fn kill(node: &Twin) {
@@ -20,12 +20,7 @@ fn kill(node: &Twin) {
 fn it_needs_no_operator_after_any_kill_and_only_its_signers_start_takes_a_claim() {
     let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
     let net = sandbox.stopped_network(&quick(4));
-    let (module, environment) = new_token(&sandbox);
-    let with_token = |words: &str| {
-        let mut command = sandbox.keyturn(words);
-        command.envs(environment.clone());
-        command
-    };
+    let (module, with_token) = with_new_token(&sandbox);
     let token = format!("--pkcs11 {module} --token test");
     succeed(with_token(&format!("signer init --dir signer --address 127.0.0.1:{port} {token}")));
     let start_signer = || Signer::start(&sandbox, with_token("signer --dir signer"), port);

@@ -269,6 +269,17 @@ pub fn new_token(sandbox: &Sandbox) -> (String, [(&'static str, PathBuf); 2]) {
     (module, [("KRYOPTIC_CONF", settings), ("KEYTURN_PASSPHRASE_FILE", sandbox.path("pin"))])
 }
 
+/// Makes a token. Returns its library, and what gives a `keyturn` command that finds it.
+pub fn with_new_token(sandbox: &Sandbox) -> (String, impl Fn(&str) -> Command) {
+    let (module, environment) = new_token(sandbox);
+    let with_token = move |words: &str| {
+        let mut command = sandbox.keyturn(words);
+        command.envs(environment.clone());
+        command
+    };
+    (module, with_token)
+}
+
 pub fn token_tool(sandbox: &Sandbox, module: &str) -> Command {
     let mut tool = Command::new("pkcs11-tool");
     tool.args(["--module", module]).env("KRYOPTIC_CONF", sandbox.path("token.conf"));
@@ -282,12 +293,7 @@ pub fn token_tool(sandbox: &Sandbox, module: &str) -> Command {
 fn a_validator_whose_keys_are_only_in_a_token_goes_through_both_migrations() {
     let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
     let net = sandbox.stopped_network(&quick(4));
-    let (module, environment) = new_token(&sandbox);
-    let with_token = |words: &str| {
-        let mut command = sandbox.keyturn(words);
-        command.envs(environment.clone());
-        command
-    };
+    let (module, with_token) = with_new_token(&sandbox);
     let init =
         format!("signer init --dir signer --address 127.0.0.1:{port} --pkcs11 {module} --token");
     assert!(!with_token(&format!("{init} other")).output().unwrap().status.success());
@@ -329,12 +335,8 @@ fn a_validator_whose_keys_are_only_in_a_token_goes_through_both_migrations() {
 fn a_bank_signs_payments_with_keys_that_are_only_in_a_token() {
     let sandbox = Sandbox::new();
     sandbox.network(&quick(1));
-    let (module, environment) = new_token(&sandbox);
-    let with_token = |words: &str| {
-        let mut command = sandbox.keyturn(words);
-        command.envs(environment.clone());
-        succeed(command)
-    };
+    let (module, with_token) = with_new_token(&sandbox);
+    let with_token = |words: &str| succeed(with_token(words));
     with_token(&format!("account new bank --pkcs11 {module} --token test"));
     sandbox.ok("account open bank --from test:0 --amount 100");
     sandbox

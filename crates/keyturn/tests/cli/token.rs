@@ -63,6 +63,18 @@ impl<'a> Token<'a> {
         signer
     }
 
+    /// Starts a new signer that serves metrics, and returns what reads those.
+    fn start_signer_with_metrics(&self) -> (Signer, impl Fn() -> String) {
+        self.init_signer();
+        let address = format!("127.0.0.1:{}", free_ports(1).unwrap());
+        let command = self.keyturn(&format!("signer --dir signer --metrics {address}"));
+        let scrape = move || {
+            let text = ok(send(http().get(format!("http://{address}/metrics"))));
+            text.as_str().unwrap().to_owned()
+        };
+        (Signer::start(self.sandbox, command, self.port), scrape)
+    }
+
     fn init_signer(&self) {
         self.make(&format!("signer init --dir signer --address 127.0.0.1:{}", self.port));
     }
@@ -224,14 +236,8 @@ fn a_validator_outlasts_its_tokens_faults_and_does_not_claim_to_vote_during_them
 fn a_signers_metrics_show_its_tokens_fault_while_that_lasts() {
     let sandbox = Sandbox::new();
     let (net, token) = (sandbox.stopped_network(&quick(1)), Token::new(&sandbox));
-    token.init_signer();
-    let address = format!("127.0.0.1:{}", free_ports(1).unwrap());
-    let command = token.keyturn(&format!("signer --dir signer --metrics {address}"));
-    let _signer = Signer::start(&sandbox, command, token.port);
-    let shows = |series: &str| {
-        let scrape = ok(send(http().get(format!("http://{address}/metrics"))));
-        scrape.as_str().unwrap().contains(&format!("\nkeyturn_signer_{series}\n"))
-    };
+    let (_signer, scrape) = token.start_signer_with_metrics();
+    let shows = |series: &str| scrape().contains(&format!("\nkeyturn_signer_{series}\n"));
     let no_refusals = r#"refusals_total{reason="token"} 0"#;
     move_key(&sandbox);
     block_on(net.up()).unwrap();
@@ -249,18 +255,15 @@ fn a_signers_metrics_show_its_tokens_fault_while_that_lasts() {
 fn a_signer_logs_its_tokens_fault_once_however_often_its_node_asks() {
     let sandbox = Sandbox::new();
     let (net, token) = (sandbox.stopped_network(&quick(1)), Token::new(&sandbox));
-    token.init_signer();
-    let address = format!("127.0.0.1:{}", free_ports(1).unwrap());
-    let command = token.keyturn(&format!("signer --dir signer --metrics {address}"));
-    let _signer = Signer::start(&sandbox, command, token.port);
+    let (_signer, scrape) = token.start_signer_with_metrics();
     move_key(&sandbox);
     block_on(net.up()).unwrap();
     wait_blocks(&net, 0, 5);
     let log = || fs::read_to_string(sandbox.path("signer.log")).unwrap();
     token.set_fault("fail");
     until("it has refused many requests", || {
-        let scrape = ok(send(http().get(format!("http://{address}/metrics"))));
-        let (_, rest) = scrape.as_str().unwrap().split_once(r#"{reason="token"} "#).unwrap();
+        let metrics = scrape();
+        let (_, rest) = metrics.split_once(r#"{reason="token"} "#).unwrap();
         rest.lines().next().unwrap().parse::<u32>().unwrap() >= 60
     });
     assert!((1..=4).contains(&log().matches("DeviceError").count()), "{}", log());

@@ -9,7 +9,7 @@ use keyturn_storage::{ChainReader, ChainWriter, Proofs};
 use keyturn_store::Retention;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tempfile::tempdir;
+use tempfile::{TempDir, tempdir};
 
 use crate::support::{Chain, body, files, flip, maintain};
 
@@ -100,12 +100,7 @@ fn unsynced_writes_may_be_lost_or_spoilt_in_any_file() {
 
 #[test]
 fn damage_far_from_the_tail_is_an_error_and_never_a_wrong_answer() {
-    let (data, chain) = (tempdir().unwrap(), Chain::new(3));
-    let mut store = chain.open(data.path());
-    chain.append(&mut store, 3);
-    let large = Body { postings: vec![body(1).postings[0]; 40_000], ..body(1) };
-    (1..=3).for_each(|height| store.put_body(Height(height), &large).unwrap());
-    drop(store);
+    let (data, chain, large) = with_large_bodies(3, 40_000);
     flip(&data.path().join("bodies/000000000000.bodies"), 1000);
     let store = chain.open(data.path());
     assert_eq!(store.body(Height(1)).unwrap_err().kind(), ErrorKind::InvalidData);
@@ -178,14 +173,19 @@ fn a_body_that_is_cut_from_a_finished_epoch_can_be_put_back() {
     assert_eq!(chain.open(data.path()).body(Height(19)).unwrap(), Some(body(19)));
 }
 
+/// A closed store of `blocks` blocks, which all have the same body of so many `postings`.
+fn with_large_bodies(blocks: u64, postings: usize) -> (TempDir, Chain, Body) {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(blocks));
+    let mut store = chain.open(data.path());
+    chain.append(&mut store, blocks);
+    let large = Body { postings: vec![body(1).postings[0]; postings], ..body(1) };
+    (1..=blocks).for_each(|height| store.put_body(Height(height), &large).unwrap());
+    (data, chain, large)
+}
+
 #[test]
 fn the_bodies_after_a_damaged_head_are_kept_in_a_copy() {
-    let (data, chain) = (tempdir().unwrap(), Chain::new(3));
-    let mut store = chain.open(data.path());
-    chain.append(&mut store, 3);
-    let large = Body { postings: vec![body(1).postings[0]; 40_000], ..body(1) };
-    (1..=3).for_each(|height| store.put_body(Height(height), &large).unwrap());
-    drop(store);
+    let (data, chain, large) = with_large_bodies(3, 40_000);
     let path = data.path().join("bodies/000000000000.bodies");
     flip(&path, 55);
     let damaged = fs::read(&path).unwrap();
@@ -195,12 +195,7 @@ fn the_bodies_after_a_damaged_head_are_kept_in_a_copy() {
 
 #[test]
 fn a_long_body_that_a_full_disk_has_cut_is_not_worth_a_copy() {
-    let (data, chain) = (tempdir().unwrap(), Chain::new(2));
-    let mut store = chain.open(data.path());
-    chain.append(&mut store, 2);
-    let large = Body { postings: vec![body(1).postings[0]; 100_000], ..body(1) };
-    (1..=2).for_each(|height| store.put_body(Height(height), &large).unwrap());
-    drop(store);
+    let (data, chain, large) = with_large_bodies(2, 100_000);
     let path = data.path().join("bodies/000000000000.bodies");
     let whole = fs::read(&path).unwrap();
     assert!(whole.len() > 10 << 20);

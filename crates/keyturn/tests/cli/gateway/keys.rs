@@ -6,7 +6,7 @@ use std::thread;
 use keyturn::localnet::free_ports;
 
 use super::{Gateway, earlier, ok, orders, refused};
-use crate::signer::{new_token, succeed};
+use crate::signer::{succeed, with_new_token};
 use crate::support::{Sandbox, quick, version_4};
 use crate::wallets::{balance, shell, with_bank};
 
@@ -78,12 +78,8 @@ fn a_gateway_with_key_files_pays_through_two_rekeys_and_both_migrations() {
 #[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
 fn a_gateway_whose_keys_are_only_in_a_token_pays_through_two_rekeys_and_both_migrations() {
     let sandbox = Sandbox::new();
-    let (_net, (module, environment)) = (sandbox.network(&quick(1)), new_token(&sandbox));
-    pay_through_all_changes(&sandbox, &format!("--pkcs11 {module} --token test"), |words| {
-        let mut command = sandbox.keyturn(words);
-        command.envs(environment.clone());
-        command
-    });
+    let (_net, (module, with_token)) = (sandbox.network(&quick(1)), with_new_token(&sandbox));
+    pay_through_all_changes(&sandbox, &format!("--pkcs11 {module} --token test"), with_token);
     assert!(!sandbox.path("bank/keys").exists());
 }
 

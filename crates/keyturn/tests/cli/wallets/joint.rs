@@ -5,7 +5,7 @@ use keyturn::localnet::Localnet;
 use super::{balance, shell, with_bank};
 use crate::operators::{activation, pass};
 use crate::paying::{short_window, write_payments};
-use crate::signer::{new_token, succeed};
+use crate::signer::{succeed, with_new_token};
 use crate::support::{Sandbox, quick, until, wait_blocks};
 
 /// Runs `payment sign` on the file `draft` for each of `holders`, and says how many more must.
@@ -183,12 +183,8 @@ fn holders_claim_a_frozen_account_together() {
 #[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
 fn holders_whose_keys_share_a_token_each_sign_only_for_themselves() {
     let (sandbox, _net) = with_bank(&quick(1));
-    let (module, environment) = new_token(&sandbox);
-    let with_token = |words: &str| {
-        let mut command = sandbox.keyturn(words);
-        command.envs(environment.clone());
-        succeed(command)
-    };
+    let (module, with_token) = with_new_token(&sandbox);
+    let with_token = |words: &str| succeed(with_token(words));
     for holder in ["ann", "bob"] {
         with_token(&format!("account new {holder} --pkcs11 {module} --token test"));
     }
