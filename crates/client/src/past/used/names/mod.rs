@@ -7,27 +7,24 @@
 //! Each process follows the statement for itself, so none waits for another. The directory spares the
 //! next one that reading, and keeps what nodes have pruned since.
 
+mod reading;
+mod storing;
+
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
 use std::{fmt, io};
 
-use futures_util::future::join_all;
-use keyturn_api::CommitQuery;
 use keyturn_chain::{AccountId, AccountKind, Entry, Height, Outcome, Reason, Reference, encode};
 use keyturn_files::FileError;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::plain::PlainPayments;
-use super::{Bookmark, Fingerprint, Index, LASTING, LASTING_OF_0_4, Stored};
+use super::{Bookmark, Fingerprint, Index, LASTING, Stored};
 use crate::light::off_thread;
 use crate::log::Sender;
-use crate::{Error, Light, Notice, Result, Statement};
+use crate::{Light, Result};
 
-/// New fingerprints wait in memory for this long, or until there are this many.
-const STORE_PERIOD: Duration = Duration::from_secs(10);
-const MAX_UNSTORED: usize = 1 << 20;
 /// A client keeps the indexes of about this many accounts open.
 const MAX_OPEN: usize = 64;
 
@@ -119,28 +116,6 @@ fn fingerprints(kind: AccountKind, entries: &[Entry]) -> impl Iterator<Item = Fi
         (_, false) => [is_received(entry).then(|| of_received(entry.reference)), None],
     };
     entries.iter().flat_map(of_entry).flatten()
-}
-
-/// Whether every node has pruned it. One that is down may still have it.
-fn is_gone(error: &Error) -> bool {
-    error.is_pruned() && !matches!(error, Error::Mixed { .. })
-}
-
-/// The lowest height above `pruned` and up to `last` at which `read` works, with what it gives.
-async fn first_kept<T, F: Future<Output = Result<T>>>(
-    mut pruned: Height,
-    last: Height,
-    read: impl Fn(Height) -> F,
-) -> Result<Option<(Height, T)>> {
-    let (mut kept, mut first) = (last.next(), None);
-    while pruned.next() < kept {
-        let middle = Height(pruned.0.midpoint(kept.0));
-        match read(middle).await {
-            Err(error) if is_gone(&error) => pruned = middle,
-            found => (kept, first) = (middle, Some((middle, found?))),
-        }
-    }
-    Ok(first)
 }
 
 impl Light {
@@ -382,264 +357,9 @@ impl UsedNames {
         Ok(())
     }
 
-    async fn read_on(&self, currency: Currency) -> Result<Height> {
-        let began = Instant::now();
-        let (proof, header) = match currency {
-            Currency::Recent => self.light.account_proof(self.account).await?,
-            _ => self.light.quick_account(self.account).await?,
-        };
-        let log_since = proof.state.log.map(|it| it.since).unwrap_or_default();
-        let sender = Sender { account: proof.account, height: header.height, log_since };
-        self.read_to(&sender, sender.height, began).await
-    }
-
-    /// Reads through the verified height `tip`, which was not below the newest block at `current_at`.
-    async fn read_to(&self, sender: &Sender, tip: Height, current_at: Instant) -> Result<Height> {
-        let is_dated = self.shared.kind == AccountKind::Dated;
-        let proved = Bookmark::of(sender);
-        loop {
-            let (mark, was_built) = {
-                let mut known = self.shared.known.lock();
-                let is_unchanged = match known.mark {
-                    Some(mark) => mark.through < proved.through && mark.hash == proved.hash,
-                    None if is_dated => {
-                        !sender.may_have_ordered(self.light.genesis(), Height::GENESIS, tip)
-                    }
-                    None => sender.account.posting.entries == 0,
-                };
-                if is_unchanged {
-                    known.mark = Some(proved);
-                }
-                if known.mark.is_some_and(|it| it.through >= tip) {
-                    known.current_at = known.current_at.max(Some(current_at));
-                    known.was_built = true;
-                    return Ok(tip);
-                }
-                (known.mark, known.was_built)
-            };
-            let start = Instant::now();
-            match is_dated {
-                true => self.read_dated_page(sender, mark, proved).await?,
-                false => self.read_lasting_page(sender, mark, proved, tip).await?,
-            }
-            if !was_built || self.shared.known.lock().recent.len() >= MAX_UNSTORED {
-                self.store_if_due().await;
-            }
-            if !was_built && !is_dated {
-                // No payment waits for this, so those come first, here and at the node.
-                sleep(start.elapsed() / 2).await;
-            }
-        }
-    }
-
-    /// It has no holes, since only its silence proves that a reference is unused.
-    async fn read_lasting_page(
-        &self,
-        sender: &Sender,
-        mark: Option<Bookmark>,
-        proved: Bookmark,
-        tip: Height,
-    ) -> Result<()> {
-        let from = mark.map_or(sender.log_since, |it| it.through.next());
-        let hash = mark.map(|it| it.hash);
-        match self.light.statement_page_after(hash, self.account, from, tip).await {
-            Ok(page) if hash.is_some_and(|it| it != page.opening_hash) => self.start_anew(),
-            // Only what it has received is lost.
-            Err(error)
-                if error.is_pruned() && from <= proved.through && sender.has_been_silent() =>
-            {
-                self.take_in(mark, None, proved)
-            }
-            Err(error) if error.is_pruned() => {
-                let old = self.light.index(LASTING_OF_0_4, self.account);
-                let old =
-                    old.and_then(|it| Stored::open(&it).ok()).filter(|it| it.mark.through >= from);
-                let mut known = self.shared.known.lock();
-                let Some(old) = old else {
-                    known.current_at = None;
-                    return Err(error);
-                };
-                *known = Known { mark: Some(old.mark), stored: Some(old), ..Known::default() };
-            }
-            page => self.take_in(mark, Some(page?), proved),
-        }
-        Ok(())
-    }
-
-    async fn read_dated_page(
-        &self,
-        sender: &Sender,
-        mark: Option<Bookmark>,
-        end: Bookmark,
-    ) -> Result<()> {
-        let (from, tip) = (mark.map_or(Height::GENESIS, |it| it.through.next()), end.through);
-        let hash = mark.map(|it| it.hash);
-        if mark.is_none() && self.jump_to_first_order(sender, mark).await? {
-            return Ok(());
-        }
-        let page = self.light.statement_page_after(hash, self.account, from, tip).await;
-        let is_pruned = mark.is_some() && page.as_ref().is_err_and(Error::is_pruned);
-        if is_pruned && self.jump_to_first_order(sender, mark).await? {
-            return Ok(());
-        }
-        match page {
-            Ok(page) if hash.is_some_and(|it| it != page.opening_hash) => self.start_anew(),
-            Err(error) if is_gone(&error) => {
-                let read = |from| self.light.statement_page(self.account, from, tip);
-                let page = first_kept(from, tip, read).await?.map(|(_, page)| page);
-                let last = page.as_ref().map_or(tip, |it| it.from.back(1));
-                self.read_blocks(sender, from, last).await?;
-                self.take_in(mark, page, end);
-            }
-            page => self.take_in(mark, Some(page?), end),
-        }
-        Ok(())
-    }
-
-    /// Goes on from the block of the first order after `mark`, if the floor shows which that is and a node
-    /// has it. The entries before it then do not matter, whoever has pruned them.
-    async fn jump_to_first_order(&self, sender: &Sender, mark: Option<Bookmark>) -> Result<bool> {
-        let from = mark.map_or(Height::GENESIS, |it| it.through.next());
-        let Some(through) = sender.first_order(self.light.genesis(), from) else {
-            return Ok(false);
-        };
-        let body = match self.light.commits(through, true).next().await {
-            Err(error) if error.is_pruned() => return Ok(false),
-            block => block?.1.expect("it was asked for"),
-        };
-        let Some((_, posting)) = body.posting(&self.account) else { return Ok(false) };
-        let entries = Entry::of_account(&self.account, through, &body);
-        self.shared.known.lock().recent.extend(fingerprints(self.shared.kind, &entries));
-        self.take_in(mark, None, Bookmark { through, hash: posting.entries_hash });
-        Ok(true)
-    }
-
-    /// Takes in the orders of these blocks. A page of the statement needs the account's entries before
-    /// it, so none shows the first ones after a pruned entry.
-    async fn read_blocks(&self, sender: &Sender, from: Height, last: Height) -> Result<()> {
-        let may_have_ordered = |from, to| sender.may_have_ordered(self.light.genesis(), from, to);
-        if !may_have_ordered(from, last) {
-            return Ok(());
-        }
-        let read = |height| async move { self.light.commits(height, true).next().await.map(drop) };
-        let mut next = first_kept(from.back(1), last, read).await?.map_or(last.next(), |it| it.0);
-        if next > from.max(Height(1)) && may_have_ordered(from, next.back(1)) {
-            self.skip_through(next.back(1)).await?;
-        }
-        let mut blocks = self.light.commits(next, true);
-        while next <= last && may_have_ordered(next, last) {
-            let body = blocks.next().await?.1.expect("it was asked for");
-            let entries = Entry::of_account(&self.account, next, &body);
-            self.shared.known.lock().recent.extend(fingerprints(self.shared.kind, &entries));
-            self.light.notify(Notice::Statement { through: next, to: sender.height });
-            next = next.next();
-        }
-        Ok(())
-    }
-
-    /// Fails unless the user does without the blocks up to `through`, and each node says that it has
-    /// pruned them. The hole would outlast whatever keeps a node from answering now.
-    async fn skip_through(&self, through: Height) -> Result<()> {
-        let query =
-            CommitQuery { from: Some(through), certificates: Some(false), transfers: Some(true) };
-        for answer in join_all(self.light.pool().nodes.iter().map(|it| it.commits(&query))).await {
-            match answer {
-                Err(error) if error.is_pruned() => {}
-                Err(error) => return Err(error),
-                Ok(_) => return Err(Error::NoStatement),
-            }
-        }
-        let mut known = self.shared.known.lock();
-        if known.was_built || !self.light.options().allow_pruned_references {
-            known.current_at = None;
-            return Err(Error::Unindexed { through });
-        }
-        drop(known);
-        let lack =
-            format!("the index lacks the references up to height {through}, which are pruned");
-        self.light.notify(Notice::Warning(lack));
-        Ok(())
-    }
-
-    /// Moves on from the mark `before`, to the end of `page` or else to `end`.
-    fn take_in(&self, before: Option<Bookmark>, page: Option<Statement>, end: Bookmark) {
-        page.iter().for_each(|it| self.shared.plain.take_in(&self.light, it));
-        let new =
-            Vec::from_iter(page.iter().flat_map(|it| fingerprints(self.shared.kind, &it.entries)));
-        let reached =
-            page.map_or(end, |it| Bookmark { through: it.through, hash: it.closing_hash });
-        let mut known = self.shared.known.lock();
-        // A search may have found damage meanwhile, and have had it start anew.
-        if known.mark == before {
-            known.recent.extend(new);
-            known.mark = Some(reached);
-        }
-    }
-
-    async fn store_if_due(&self) {
-        if let Ok(mut stored_at) = self.shared.storing.try_lock() {
-            let is_full = self.shared.known.lock().recent.len() >= MAX_UNSTORED;
-            let pause = STORE_PERIOD / if is_full { 10 } else { 1 };
-            if stored_at.is_none_or(|at| at.elapsed() >= pause) {
-                self.store(&mut stored_at).await;
-            }
-        }
-    }
-
-    async fn store_now(&self) {
-        self.store(&mut *self.shared.storing.lock().await).await;
-    }
-
-    /// What cannot be stored now stays in memory. The statement may be read on meanwhile.
-    async fn store(&self, stored_at: &mut Option<Instant>) {
-        let (index, base, new, mark) = {
-            let known = self.shared.known.lock();
-            let (Some(index), Some(mark)) = (self.index.clone(), known.mark) else { return };
-            if known.stored.as_ref().is_some_and(|it| it.mark.hash == mark.hash) {
-                return;
-            }
-            (index, known.stored.clone(), Vec::from_iter(known.recent.iter().copied()), mark)
-        };
-        let (before, written) = (base.as_ref().map(|it| it.mark), new.clone());
-        let stored = off_thread(move || index.store(base, new, mark)).await;
-        *stored_at = Some(Instant::now());
-        let mut known = self.shared.known.lock();
-        // It may have started anew meanwhile.
-        let goes_on = known.stored.as_ref().map(|it| it.mark) == before
-            && known.mark.is_some_and(|it| it.through >= mark.through);
-        if let (Ok(stored), true) = (stored, goes_on) {
-            written.iter().for_each(|it| _ = known.recent.remove(it));
-            known.mark =
-                known.mark.filter(|it| it.through > stored.mark.through).or(Some(stored.mark));
-            known.stored = Some(stored);
-        }
-    }
-
     fn start_anew(&self) {
         self.index.iter().for_each(Index::discard);
         let mut known = self.shared.known.lock();
         *known = Known { was_built: known.was_built, ..Known::default() };
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::future::ready;
-
-    use keyturn_api::ErrorCode::Pruned;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn no_block_is_skipped_while_a_node_that_may_have_it_is_away() {
-        let pruned = Error::Api { node: "one".to_owned(), error: Pruned.because("gone") };
-        let below_7 = |error: Error| {
-            move |height| ready(if height < Height(7) { Err(error.clone()) } else { Ok(()) })
-        };
-        let first = first_kept(Height(0), Height(20), below_7(pruned.clone())).await;
-        assert_eq!(first, Ok(Some((Height(7), ()))));
-        let mixed =
-            Error::Mixed { wrong: pruned.into(), transient: Error::Busy.into(), is_lone: false };
-        assert!(first_kept(Height(0), Height(20), below_7(mixed)).await.is_err());
     }
 }
