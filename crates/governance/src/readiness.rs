@@ -89,13 +89,6 @@ impl Governance {
         self.agenda.undecided().filter(|slot| slot.motion.activation == activation)
     }
 
-    /// The keys of `keyring` that `validator` is due to report ready now.
-    pub fn keys_to_show(&self, validator: ValidatorId, keyring: &Keyring) -> Option<Keys> {
-        let (activation, newest) = (self.reporting_for()?, ProtocolVersion::newest());
-        let (_, coming) = self.owed_report(validator, keyring, newest, activation)?;
-        Some(coming.keys().clone())
-    }
-
     /// The activation for which nodes report in the next block.
     fn reporting_for(&self) -> Option<Height> {
         let activation = self.epochs.next_open_start(self.height.next());

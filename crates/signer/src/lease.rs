@@ -63,7 +63,8 @@ impl Lease {
         &self.doubts.strange
     }
 
-    /// Has the signer note that `keys` have not.
+    /// Has the signer note that `keys` have not, as a node of release 0.4 does.
+    #[cfg(test)]
     pub fn vouch_for(&self, keys: Vec<Hash>) -> Result<()> {
         self.client.ask(&Request::VouchFor(keys)).map(drop)
     }

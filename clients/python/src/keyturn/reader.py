@@ -20,7 +20,7 @@ from .node import Node, encoded_field, field
 from .owners import Owner, strength_of
 from .profiles import Floor
 from .proofs import ProofFile
-from .sent import NOTHING_SENT, Sent, SentOrder
+from .sent import NOTHING_SENT, Sent
 from .transfers import Order, Outcome, Reason, Receipt, Unpaid
 from .trust import Trust
 
@@ -136,10 +136,6 @@ class VerifiedReceipt:
         marked = object.__new__(type(self))
         marked.__dict__.update(self.__dict__, earlier=True)
         return marked
-
-    def sent_order(self) -> SentOrder:
-        order = self.order
-        return SentOrder(self.height, self.position, order.id, order.reference, self.outcome)
 
     @cached_property
     def proof(self) -> ProofFile:

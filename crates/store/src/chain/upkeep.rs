@@ -181,12 +181,6 @@ impl ChainStore {
         heights.iter().map(|run| of(run.start)..of(run.end - 1) + 1).collect()
     }
 
-    /// The first run of bodies on the disk from `height` on.
-    pub fn held_bodies(&self, height: Height) -> Option<Range<Height>> {
-        let run = self.0.bodies.held().overlapping(height.0..u64::MAX).next()?.clone();
-        Some(Height(run.start).max(height)..Height(run.end))
-    }
-
     /// The first epoch that a retention of so many `blocks` keeps.
     pub(super) fn first_kept_epoch(&self, blocks: Option<u64>) -> u64 {
         let last = self.0.bodies.highest_run().end.back(1);
