@@ -181,7 +181,8 @@ const WAITS: [Wait; 12] = [
 /// its caller mend it, and perhaps pay again.
 #[derive(Debug, Clone)]
 enum Doubt {
-    /// Nodes have pruned the account's earlier orders, or its index has a gap.
+    /// Nodes have pruned the account's earlier orders, its index has a gap, or only the index
+    /// shows the payment.
     Unlisted(Error),
     Unindexed(Error),
     BelowFloor,

@@ -418,12 +418,18 @@ impl Run<'_> {
         };
         let taken =
             others.iter().zip(of_others).filter(|(it, uses)| is_taken(it.1 as usize, **uses));
+        let alike = taken.clone().filter(|(_, [_, is_alike])| *is_alike);
+        let alike = Vec::from_iter(alike.map(|(it, _)| it.1 as usize));
         let taken = Vec::from_iter(taken.map(|(it, _)| it.1 as usize));
         for (&place, &[is_used, is_repeat]) in places.iter().zip(own) {
             // The chain itself answers a true repeat.
             match (wait, !is_repeat && (is_used || taken.binary_search(&place).is_ok())) {
                 (Wait::LastUse, true) => self.set(place, State::Waiting(Wait::Holder)),
                 (Wait::LastUse, false) => self.refuse(place, Error::TooOld),
+                // Another spelling has its `created`, so it may well be paid, and only the statement can tell.
+                (_, true) if alike.binary_search(&place).is_ok() => {
+                    self.doubt(place, Doubt::Unindexed(Error::NoStatement));
+                }
                 (_, true) => self.doubt(place, Doubt::Redated),
                 (_, false) => {
                     self.marks[place].checked = *height;

@@ -35,6 +35,12 @@ impl World {
                 assert!(!was_paid, "a paid bill is called too old: {:?}", payment.name);
                 self.too_old.push(asked);
             }
+            Paid::Refused(Error::Redated { .. }) if asked.details.created.is_some() => {
+                let mut paid = before().filter(|it| !it.1.outcome.is_rejected()).map(|it| &it.0);
+                let is_it =
+                    |it: &Order| bill_of(it) == bill && it.details.created == asked.details.created;
+                assert!(!paid.any(is_it), "a repeat is called another payment: {:?}", payment.name);
+            }
             Paid::Refused(Error::Expired { last_valid }) => {
                 self.expired.push(payment.order(payer, *last_valid));
             }
