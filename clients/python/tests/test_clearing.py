@@ -619,6 +619,32 @@ def test_a_look_up_and_a_repeated_draft_give_the_end_of_a_hold(
     assert client.submit_draft(draft) == [end]
 
 
+@pytest.mark.parametrize("ending", ["accept_hold", "decline_hold"])
+def test_a_conflict_and_a_repeated_transfer_give_the_end_of_a_hold(
+    network, client, bank, tmp_path, ending
+):
+    shop = network.fund(tmp_path / "shop")
+    held = client.hold(bank, shop.account, 5, "H", seconds=600)
+
+    def firsts():
+        for call in (
+            lambda: client.pay(bank, shop.account, 5, "H"),
+            lambda: client.hold(bank, shop.account, 6, "H", seconds=600),
+            lambda: client.cancel(bank, "H"),
+            lambda: client.pay_atomically(bank, [(shop.account, 5, "H"), (shop.account, 5, "I")]),
+        ):
+            with pytest.raises(Conflict) as conflict:
+                call()
+            assert not conflict.value.end_unknown
+            yield conflict.value.first
+        yield client.pay_many(bank, [(shop.account, 5, "H")])[0].first
+        yield client.submit(held.order.sign(bank.signer(bank.keys), network.genesis.hash), bank)
+
+    assert list(firsts()) == [held] * 6
+    end = getattr(client, ending)(shop, held.order.id).end
+    assert list(firsts()) == [end] * 6
+
+
 def test_a_look_up_does_not_call_a_paid_hold_held_where_its_block_is_pruned(
     network, client, bank, tmp_path
 ):
@@ -629,9 +655,12 @@ def test_a_look_up_does_not_call_a_paid_hold_held_where_its_block_is_pruned(
             through = Gone if name == "pruned" else Counter
             return through.handle_request(self, request)
 
-    def look_up(*names):
+    def connect(*names):
         nodes = [f"{network.urls[0]}/{name}" for name in names]
-        with Client(network.genesis, nodes, transport=Pruning(receipts=True), timeout_s=120) as it:
+        return Client(network.genesis, nodes, transport=Pruning(receipts=True), timeout_s=120)
+
+    def look_up(*names):
+        with connect(*names) as it:
             return it.look_up(bank.account, "A")
 
     shop = network.fund(tmp_path / "shop")
@@ -641,3 +670,6 @@ def test_a_look_up_does_not_call_a_paid_hold_held_where_its_block_is_pruned(
     assert look_up("pruned", "full") == [end]
     with pytest.raises(NodeError, match="pruned"):
         look_up("pruned")
+    with connect("pruned") as pruned, pytest.raises(Conflict, match="not known") as conflict:
+        pruned.cancel(bank, "A")
+    assert conflict.value.end_unknown

@@ -1,6 +1,8 @@
 """The calls of a `Client` for assets and holds. Each is as safe to repeat as `pay`."""
 
 from abc import ABC, abstractmethod
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 from math import ceil
@@ -11,13 +13,13 @@ from .assets import Asset
 from .clearing import Accept, Decline, Hold, Issue, Pledge, Redeem, Suspend, Suspension
 from .details import NO_DETAILS, Details
 from .encoding import Hash, encode
-from .errors import Invalid, NodeError, Rejected, require
+from .errors import Invalid, NodeError, Rejected, Timeout, require
 from .intents import NewReference
 from .log import LogEntry
 from .queries import Queries
 from .reader import VerifiedReceipt
 from .references import Name
-from .results import Conflict
+from .results import Conflict, Result
 from .searching import Search
 from .transfers import Action, Reason, Unpaid
 from .wallet import Wallet
@@ -128,10 +130,10 @@ class ClearingCalls(ABC):
         self, wallet: Wallet, action: Hold, reference: Name, details: Details = NO_DETAILS
     ) -> VerifiedReceipt:
         try:
-            held = self._once(wallet, action, reference, 0, details)
+            held = self._first_outcome(wallet, action, reference, 0, details)
         except Conflict as conflict:
             if not self._is_same_hold(conflict.first, action, details):
-                raise
+                raise self._as_it_stands(conflict) from None
             held = conflict.first.as_earlier()
         if held.earlier and held.hold:
             now = self.hold_state(held.order.id)
@@ -147,6 +149,39 @@ class ClearingCalls(ABC):
             return None
         end = self.hold_state(made.transfer if isinstance(made, LogEntry) else made.order.id).end
         return end.as_earlier() if end else None
+
+    def _as_it_stands(self, conflict: Conflict) -> Conflict:
+        """The conflict is proved even if the end of the other order's hold is not."""
+        try:
+            end = self._end_of(conflict.first)
+        except (NodeError, Timeout):
+            return Conflict(conflict.first, end_unknown=True)
+        return Conflict(conflict.first, end=end) if end else conflict
+
+    def _up_to_date(self, results: list[Result]) -> list[Result]:
+        """Those results, with the end of each hold that has had one."""
+        return [
+            self._as_it_stands(it) if isinstance(it, Conflict) else self._end_of(it) or it
+            for it in results
+        ]
+
+    @contextmanager
+    def _present_conflicts(self) -> Iterator[None]:
+        try:
+            yield
+        except Conflict as conflict:
+            raise self._as_it_stands(conflict) from None
+
+    def _once(
+        self,
+        wallet: Wallet,
+        action: Action,
+        reference: Name | NewReference,
+        since: int,
+        details: Details = NO_DETAILS,
+    ) -> VerifiedReceipt:
+        with self._present_conflicts():
+            return self._first_outcome(wallet, action, reference, since, details)
 
     def _is_same_hold(
         self, first: VerifiedReceipt | LogEntry, hold: Hold, details: Details
@@ -196,7 +231,7 @@ class ClearingCalls(ABC):
     def _search(self, sender: Wallet | bytes) -> Search: ...
 
     @abstractmethod
-    def _once(
+    def _first_outcome(
         self,
         wallet: Wallet,
         action: Action,

@@ -259,14 +259,16 @@ class Client(TermsCalls):
         or one's receiver has no account, it raises `Invalid` and sends none. After any other error,
         call it again with the same payments.
         """
-        return pay_many(self._queries, self._search(wallet, since), wallet, _intents(payments))
+        search = self._search(wallet, since)
+        return self._up_to_date(pay_many(self._queries, search, wallet, _intents(payments)))
 
     def pay_atomically(self, wallet: Wallet, payments: Iterable[Payment]) -> list[VerifiedReceipt]:
         """Sends up to 256 payments so that all settle, or none does. It is safe to repeat.
 
         After a rejection, another try needs new references for all.
         """
-        return pay_together(self._queries, self._search(wallet), wallet, _intents(payments))
+        with self._present_conflicts():
+            return pay_together(self._queries, self._search(wallet), wallet, _intents(payments))
 
     def open(
         self,
@@ -421,7 +423,7 @@ class Client(TermsCalls):
         results = Submission(self._queries, search, draft).run()
         if draft.rekey is not None and isinstance(results[0], VerifiedReceipt):
             check_not_overtaken(self._queries, results[0], draft.rekey.keys)
-        return [self._end_of(it) or it for it in results]
+        return self._up_to_date(results)
 
     def submit(self, transfer: Transfer, wallet: Wallet | None = None) -> VerifiedReceipt:
         """Sends the same bytes to one node after another, until one proves their outcome.
@@ -435,7 +437,7 @@ class Client(TermsCalls):
     def submit_bulk(self, transfer: Transfer, wallet: Wallet | None = None) -> list[Result]:
         """As `submit`, with a result for each of the order's members."""
         search = self._search(_sender(transfer.order.sender, wallet))
-        return submit_signed(self._queries, search, transfer)
+        return self._up_to_date(submit_signed(self._queries, search, transfer))
 
     def _search(
         self, sender: Wallet | bytes, since: int = 0, new: NewReference | None = None
@@ -449,7 +451,7 @@ class Client(TermsCalls):
         encode(since, U64)
         self._queries.await_height(sender, since - 1)
 
-    def _once(
+    def _first_outcome(
         self,
         wallet: Wallet,
         action: Action,

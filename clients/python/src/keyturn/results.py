@@ -24,12 +24,20 @@ _BIC = re.compile(rb"[A-Za-z0-9]{4}[A-Z]{2}[A-Za-z0-9]{2}(?:[A-Za-z0-9]{3})?")
 class Conflict(KeyturnError):
     """Another order, `first`, has the reference, and this one was not made.
 
-    `first` is only the log's entry if the node has pruned that order's block.
+    `first` is only the log's entry if the node has pruned that order's block. If that order made a
+    hold which has ended, `first` is the receipt of that end. `end_unknown` says that it made one,
+    and no node proves that to be open, or how it has ended.
     """
 
-    def __init__(self, first: VerifiedReceipt | LogEntry) -> None:
+    def __init__(
+        self,
+        first: VerifiedReceipt | LogEntry,
+        *,
+        end: VerifiedReceipt | None = None,
+        end_unknown: bool = False,
+    ) -> None:
         super().__init__(first)
-        self.first = first
+        self.first, self.end_unknown, self._used_at = end or first, end_unknown, first.height
 
     @property
     def cancelled(self) -> bool:
@@ -37,7 +45,8 @@ class Conflict(KeyturnError):
 
     def __str__(self) -> str:
         user = "a cancellation" if self.cancelled else "another payment"
-        return f"{user} used the reference at height {self.first.height}"
+        doubt = ", and what has become of its hold is not known" if self.end_unknown else ""
+        return f"{user} used the reference at height {self._used_at}{doubt}"
 
 
 class TooOld(KeyturnError):

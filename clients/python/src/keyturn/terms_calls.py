@@ -113,7 +113,8 @@ class TermsCalls(ClearingDrafts):
         if receipts := self._settled(self._queries.speak_for(settler), terms, attempt):
             return receipts
         intents = [Intent.of(*it) for it in terms.bulk(attempt)]
-        return pay_together(self._queries, self._search(settler), settler, intents)
+        with self._present_conflicts():
+            return pay_together(self._queries, self._search(settler), settler, intents)
 
     def draft_hold_terms(
         self, payer: Sender, terms: TermsFile, *, seconds: int, leg: int | None = None

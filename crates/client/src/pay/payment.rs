@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use keyturn_chain::{
-    AccountId, Action, Amount, Details, End, Height, Life, Order, Pledge, Reference, Verdict,
+    AccountId, Action, Amount, Details, End, Height, Life, Order, Pledge, Reference, TransferId,
+    Verdict,
 };
 use keyturn_crypto::MessageKey;
 use keyturn_names::Claim;
@@ -83,6 +84,18 @@ impl Payment {
         }
         let bare = Order::new(sender, self.reference(), last_valid, self.action.clone());
         Order { details: self.details.clone(), ..bare }
+    }
+
+    /// The reference of its order `id`, which may have been made under another spelling of its name.
+    pub fn reference_in(&self, sender: AccountId, id: TransferId) -> Reference {
+        let (own, text) = (self.reference(), self.name.any_text());
+        let life = if id.is_long() { Life::Long } else { Life::Window };
+        let fits = |&reference: &Reference| {
+            let mut forms = self.forms(sender, id.last_valid());
+            forms.any(|form| Order { reference, life: life.clone(), ..form }.id() == id)
+        };
+        let rare = text.into_iter().flat_map(|it| it.in_columns().chain(it.rare_spellings()));
+        [own].into_iter().chain(self.name.former()).chain(rare).find(fits).unwrap_or(own)
     }
 
     /// Its order, and those of its other forms.

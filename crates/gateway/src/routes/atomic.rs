@@ -10,7 +10,6 @@ use keyturn_client::{Error, Paid, Payment, Record, Together};
 use keyturn_payments::{Found, find};
 use keyturn_serve::extract::Payload;
 
-use super::pay::conflict;
 use crate::refusal::{Answer, Refusal};
 use crate::wire::{AtomicAnswer, AtomicRequest, ErrorBody, PaymentRequest};
 use crate::{App, in_time, paths};
@@ -34,18 +33,6 @@ pub async fn pay_atomically(
     let list = Vec::from_iter(requests.iter().map(PaymentRequest::payment));
     let paid = app.pay_list(&list).await?;
     app.queued_read(app.answer_list(&requests, paid)).await.map(Json)
-}
-
-/// The answer to a list of which `member` has had the outcome `record` without the others.
-fn apart(record: &Record, member: &PaymentRequest) -> Refusal {
-    let text = &member.reference.0;
-    conflict(record, text.reference()).with(|body| {
-        body.error.message = format!(
-            "the payment {} has had its outcome apart from this list, so the list cannot settle \
-             as one; look up each of its payments",
-            text.as_str()
-        );
-    })
 }
 
 /// Whether a member was refused only because of another.
@@ -95,17 +82,28 @@ impl App {
             (None, cause) => return Err(self.refusal(cause.expect("a list is not empty").0)),
             (Some((record, member, _)), Some((_, open))) => {
                 self.require_unpaid(open, record).await?;
-                return Err(apart(record, member));
+                return Err(self.apart(*record, member).await);
             }
         };
         if ended.iter().any(|it| it.0.outcome.is_rejected() != first.outcome.is_rejected()) {
-            return Err(apart(first, member));
+            return Err(self.apart(*first, member).await);
         }
         let mut payments = Vec::new();
         for (record, request, earlier) in ended {
             payments.push(self.describe(&request.payment(), &record, earlier).await);
         }
         Ok(AtomicAnswer { outcome: payments[0].outcome, payments })
+    }
+
+    /// The answer to a list of which `member` has had the outcome `record` without the others.
+    async fn apart(&self, record: Record, member: &PaymentRequest) -> Refusal {
+        let text = &member.reference.0;
+        let cause = format!(
+            "has given the payment {} its outcome apart from this list, so the list cannot settle \
+             as one; look up each of its payments",
+            text.as_str()
+        );
+        self.conflict(record, text.reference(), &cause).await
     }
 
     /// Nodes may have shown only a part of a list that has settled whole. So this takes a proof that

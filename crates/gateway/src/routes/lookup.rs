@@ -13,7 +13,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use crate::refusal::{Answer, Refusal};
-use crate::wire::{ErrorBody, Name, PaymentAnswer, ReceivedAnswer, Time};
+use crate::wire::{ErrorBody, First, Name, PaymentAnswer, ReceivedAnswer, Time};
 use crate::{App, paths};
 
 #[derive(Debug, Deserialize, IntoParams)]
@@ -40,7 +40,13 @@ pub async fn payment(
     Query(which): Query<Which>,
 ) -> Answer<Json<PaymentAnswer>> {
     let (record, subject) = app.read(outcome(&app, &name, which)).await?;
-    let mut answer = PaymentAnswer::of(&app.up_to_date(record).await?, name.0.reference());
+    // It may have been made under another spelling.
+    let reference = match &subject {
+        Some(Subject::Transfer(receipt)) => receipt.transfer.order.reference,
+        Some(Subject::Logged(receipt)) => receipt.proof.entry.key.reference,
+        _ => name.0.reference(),
+    };
+    let mut answer = PaymentAnswer::of(&app.up_to_date(record).await?, reference);
     if let Some(Subject::Transfer(receipt)) = subject {
         let (order, time) = (&receipt.transfer.order, Some(receipt.header.time_ms));
         answer = PaymentAnswer { time, ..answer.ordering(&order.action, &order.details) };
@@ -132,7 +138,8 @@ async fn outcome(app: &App, Name(text): &Name, which: Which) -> Answer<(Record, 
                     .ordering(&order.action, &order.details);
             let cause = "a payment with a `created` has this reference. Give `created` to look up \
                          such a payment, or send an ISO 20022 message again to learn its status";
-            Err(Refusal::new(409, "created_needed", cause).with(|body| body.first = Some(first)))
+            Err(Refusal::new(409, "created_needed", cause)
+                .with(|body| body.first = Some(First::Known(first))))
         }
         Found::Unpaid { through } => {
             let proved = format!(

@@ -15,8 +15,10 @@ use keyturn_serve::extract::Payload;
 use tokio::time::timeout;
 
 use crate::refusal::{Answer, Refusal};
-use crate::wire::{ErrorBody, MAX_PAYMENT_BYTES, PaymentAnswer, PaymentRequest, Time};
-use crate::{App, paths};
+use crate::wire::{
+    ErrorBody, First, MAX_PAYMENT_BYTES, PaymentAnswer, PaymentRequest, Time, Unknown,
+};
+use crate::{App, in_time, paths};
 
 /// Pays once, however often and through whichever copy it is sent, and waits for the outcome.
 #[utoipa::path(post, path = paths::PAYMENTS, tag = "payments", request_body = PaymentRequest, responses(
@@ -45,14 +47,35 @@ fn latest_created(light: &Light) -> u64 {
     now + Floor::most_ahead_ms(window, block_ms as u32)
 }
 
-/// The answer to a request whose reference the order `other` has.
-pub(super) fn conflict(other: &Record, reference: Reference) -> Refusal {
-    let cause = format!("the order {} has this reference, and differs from this one", other.id);
-    let first = Some(PaymentAnswer::of(other, reference));
-    Refusal::new(409, "conflict", cause).with(|body| body.first = first)
+pub(super) const DIFFERS: &str = "has this reference, and differs from this one";
+
+/// `present` must be up to date.
+fn conflict_with(present: &Record, reference: Reference, cause: &str) -> Refusal {
+    let first = First::Known(PaymentAnswer::of(present, reference));
+    Refusal::new(409, "conflict", format_args!("the order {} {cause}", present.id))
+        .with(|body| body.first = Some(first))
 }
 
 impl App {
+    /// The answer to a request whose reference the order `other` has. `cause` goes on from that order's name.
+    /// The conflict is proved even if the end of the other's hold is not.
+    pub(super) async fn conflict(
+        &self,
+        other: Record,
+        reference: Reference,
+        cause: &str,
+    ) -> Refusal {
+        let Record { id, height, .. } = other;
+        let doubt = match Box::pin(self.up_to_date(other)).await {
+            Ok(present) => return conflict_with(&present, reference, cause),
+            Err(refusal) => refusal.body.error.message,
+        };
+        let message =
+            format!("the order {id} {cause}. What has become of its hold is not known: {doubt}");
+        let first = First::Unknown { outcome: Unknown::Unknown, height, id, reference };
+        Refusal::new(409, "conflict", message).with(|body| body.first = Some(first))
+    }
+
     pub(super) fn require_not_ahead(&self, created: Option<Time>) -> Answer<()> {
         if created.is_some_and(|created| created.0 > latest_created(self.light())) {
             let cause =
@@ -68,7 +91,11 @@ impl App {
         if Claim::lock(reference).is(self.teller().account(), first.id) {
             return Error::Claimed.into();
         }
-        self.up_to_date(first).await.map_or_else(|error| error, |it| conflict(&it, reference))
+        // Only its block tells under which spelling it was made.
+        let receipt = in_time(async { Ok(self.light().receipt_of(&first).await?) });
+        let reference = Box::pin(receipt).await.map_or(reference, |it| it.transfer.order.reference);
+        let present = self.up_to_date(first).await;
+        present.map_or_else(|error| error, |it| conflict_with(&it, reference, DIFFERS))
     }
 
     /// A 409 `reused` always says up to which height the attempt may take effect.
@@ -124,8 +151,12 @@ impl App {
         record: &Record,
         earlier: bool,
     ) -> PaymentAnswer {
-        let answer = PaymentAnswer::of(record, payment.reference())
-            .ordering(&payment.action, &payment.details);
+        let reference = match earlier {
+            true => payment.reference_in(self.teller().account(), record.id),
+            false => payment.reference(),
+        };
+        let answer =
+            PaymentAnswer::of(record, reference).ordering(&payment.action, &payment.details);
         let time = self.times.of(self.light(), answer.height).await;
         PaymentAnswer { earlier, time, ..answer }
     }

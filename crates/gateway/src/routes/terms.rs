@@ -14,7 +14,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use utoipa::IntoParams;
 
-use super::pay::conflict;
+use super::pay::DIFFERS;
 use crate::refusal::{Answer, Refusal};
 use crate::wire::{ErrorBody, LegRequest, PaymentAnswer, SettlementAnswer, TermsRequest, object};
 use crate::{App, paths};
@@ -99,12 +99,10 @@ pub async fn settle(
     let legs = app.read(settlement).await?.payments;
     let paid = app.pay_list(&legs).await?;
     // A conflict of one leg leaves the others with no outcome.
-    let rival = paid.iter().zip(&legs).find_map(|(paid, leg)| match paid {
-        Paid::Conflict(other) => Some(conflict(other, leg.reference())),
-        _ => None,
-    });
-    if let Some(rival) = rival {
-        return Err(rival);
+    for (paid, leg) in paid.iter().zip(&legs) {
+        if let Paid::Conflict(other) = *paid {
+            return Err(app.conflict(other, leg.reference(), DIFFERS).await);
+        }
     }
     let record = |paid| match paid {
         Paid::Now(record) | Paid::Before(record) | Paid::Conflict(record) => Ok(record),

@@ -277,13 +277,35 @@ pub struct StatementAnswer {
     pub entries: Vec<Line>,
 }
 
+/// The order that has a reference, as it stands now.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum First {
+    Known(PaymentAnswer),
+    /// It has made a hold, and no node proves that to be open, or how it has ended.
+    Unknown {
+        outcome: Unknown,
+        height: Height,
+        #[schema(value_type = String)]
+        id: TransferId,
+        #[schema(value_type = String)]
+        reference: Reference,
+    },
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Unknown {
+    Unknown,
+}
+
 /// The body of every answer whose status is not 200.
 #[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
 pub struct ErrorBody {
     pub error: Cause,
     /// With `conflict` or `created_needed`, the order that has the reference.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub first: Option<PaymentAnswer>,
+    pub first: Option<First>,
     /// With `unpaid`, the height up to which that is proved.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unpaid_through: Option<Height>,

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use keyturn_api::OutcomeKind;
-use keyturn_chain::{Action, Fact, Hold, LogEntry, ProofFile, Subject};
+use keyturn_chain::{Action, Fact, Hold, LogEntry, Outcome, ProofFile, Subject};
 use keyturn_crypto::Salt;
 use keyturn_gateway::wire::Disclosure;
 use serde_json::json;
@@ -77,8 +77,13 @@ impl Command {
             "code": Some(&code).filter(|it| !it.is_empty()), "height": last.height, "content": content,
         });
         let state = [fields["outcome"].as_str().unwrap_or_default(), &code].join(" ");
+        let open = if last.outcome == Outcome::Held {
+            ", which does not show how the hold ends"
+        } else {
+            ""
+        };
         let text = format!(
-            "{kind}, {} in block {}\nfrom       {from}\nto         {to}\namount     {amount}\nreference  {}\n\
+            "{kind}, {} in block {}{open}\nfrom       {from}\nto         {to}\namount     {amount}\nreference  {}\n\
              {content}\nthe order has committed to this message",
             state.trim(),
             last.height,

@@ -13,6 +13,7 @@ use keyturn_serve::extract::{Path, Payload};
 use super::{Request, Size, XML};
 use crate::post::commitment;
 use crate::refusal::{Answer, Refusal};
+use crate::routes::pay::DIFFERS;
 use crate::wire::{Disclosure, ErrorBody};
 use crate::{App, paths};
 
@@ -75,8 +76,9 @@ pub async fn sent(
         let first = app.logged(vec![it.reference]).await?.remove(&it.reference);
         let first =
             first.ok_or_else(|| Refusal::new(503, "unknown", "no node shows an order of it"))?;
-        let order = it.order_of_hold(account, first.id);
-        let order = order.ok_or_else(|| crate::routes::pay::conflict(&first, it.reference))?;
+        let Some(order) = it.order_of_hold(account, first.id) else {
+            return Err(app.conflict(first, it.reference, DIFFERS).await);
+        };
         let salt = reader.keys.secret.salt(&account.0, &it.reference.0);
         app.disclose(order, Kind::Transfer.name().to_owned(), content, salt).await
     };

@@ -4,20 +4,20 @@ use std::collections::HashMap;
 
 use futures_util::future::try_join_all;
 use itertools::Itertools;
-use keyturn_chain::{AccountId, Amount, Details, Hold, Outcome, Pledge, Reference};
+use keyturn_chain::{AccountId, Action, Amount, Details, Hold, Outcome, Pledge, Reference};
 use keyturn_client::Record;
 use keyturn_iso20022::{HoldEnd, Original, Reported, Status};
 
 use super::{USUAL_TRANSFER, proved};
 use crate::post::{self, Reader};
 use crate::refusal::{Answer, Refusal};
-use crate::routes::pay::conflict;
+use crate::routes::pay::DIFFERS;
 use crate::{App, in_time};
 
 /// One of them can take a look-up for each bank.
 const AT_ONCE: usize = 256;
 const UNKNOWN: Status = Status::Pending("no node shows an outcome of it, and it may still get one");
-const OPEN: Status = Status::Pending("it is held, and no node shows that it has ended");
+const OPEN: Status = Status::Pending("its money was held, and no node shows an end of that hold");
 const UNNAMED: &str = "it needs OrgnlUETR, OrgnlTxId, or the inbox's id in OrgnlMsgId";
 
 impl App {
@@ -119,12 +119,19 @@ impl App {
         };
         match status {
             _ if amount.is_some_and(|it| it != order.effect().2) => {
-                Err(conflict(&first, reference))
+                Err(self.conflict(first, reference, DIFFERS).await)
             }
             Some(status) => Ok(status),
             None => {
                 let pledge = Hold::of(&order, first.height, 0).map(|it| it.pledge);
-                Ok(self.first_end(Vec::from_iter(pledge)).await?.map_or(OPEN, ended))
+                Ok(match self.first_end(Vec::from_iter(pledge)).await? {
+                    Some(end) => ended(end),
+                    // The log has no end from before protocol version 7.
+                    None if matches!(order.action, Action::Hold { .. }) => {
+                        Status::of_order(proved(self.up_to_date(first).await?)).unwrap_or(OPEN)
+                    }
+                    None => OPEN,
+                })
             }
         }
     }

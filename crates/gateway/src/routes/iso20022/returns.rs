@@ -10,7 +10,6 @@ use keyturn_iso20022::{Plaintext, Reach, Repayment, Reported, Return, Status, Te
 use super::proved;
 use crate::post::{Reader, pledge};
 use crate::refusal::{Answer, Refusal};
-use crate::routes::pay::conflict;
 use crate::{App, in_time};
 
 fn no_key(account: AccountId) -> Refusal {
@@ -18,13 +17,14 @@ fn no_key(account: AccountId) -> Refusal {
     Refusal::new(400, "no_message_key", cause)
 }
 
-fn final_status(record: Record) -> Status {
-    Status::of_order(proved(record)).expect("it makes no hold")
+fn not_yet_settled() -> Refusal {
+    let cause = "no node shows that the payment has settled. If that lasts, check its id, amount and \
+                 payer. A payment that came with no message needs its inbox id in OrgnlMsgId";
+    Refusal::new(503, "unknown", cause)
 }
 
-fn taken(first: &Record, reference: Reference, cause: &str) -> Refusal {
-    let message = format!("the order {} {cause}", first.id);
-    conflict(first, reference).with(|body| body.error.message = message)
+fn final_status(record: Record) -> Status {
+    Status::of_order(proved(record)).expect("it makes no hold")
 }
 
 impl App {
@@ -72,15 +72,17 @@ impl App {
             None => {
                 let (directory, amount) =
                     (&reader.known.roll.directory, it.original_amount(&reader.currency));
-                let found =
-                    self.incoming_end(&it.original, &it.payers(directory), amount, reader).await?;
-                let (payment, end) = found.ok_or_else(|| {
-                    unnamed.unwrap_or_else(|| {
-                        Refusal::malformed(
-                            "no node shows the payment. Give its inbox id in OrgnlMsgId, or else its \
-                             OrgnlUETR or OrgnlTxId, its OrgnlIntrBkSttlmAmt and the payer in InstdAgt",
-                        )
-                    })
+                let payers = it.payers(directory);
+                let found = self.incoming_end(&it.original, &payers, amount, reader).await?;
+                let has_amount = it.original.amount(&reader.currency).is_some();
+                let is_named = |payer| !it.original.references(directory, payer).is_empty();
+                let (payment, end) = found.ok_or_else(|| match unnamed {
+                    Some(refusal) => refusal,
+                    None if has_amount && payers.iter().any(is_named) => not_yet_settled(),
+                    None => Refusal::malformed(
+                        "no node shows the payment. Give its inbox id in OrgnlMsgId, or else its \
+                         OrgnlUETR or OrgnlTxId, its OrgnlIntrBkSttlmAmt and the payer in InstdAgt",
+                    ),
                 })?;
                 (payment, Some(end.outcome))
             }
@@ -88,7 +90,7 @@ impl App {
         match outcome {
             Some(Outcome::Settled) => Ok(payment),
             Some(_) => Err(Refusal::new(409, "unpaid", "the payment was declined or has expired")),
-            None => Err(Refusal::new(503, "held", "no node shows that the payment has settled")),
+            None => Err(not_yet_settled()),
         }
     }
 
@@ -110,11 +112,8 @@ impl App {
             {
                 return Ok((reference, final_status(first)));
             } else if !first.outcome.is_rejected() {
-                return Err(taken(
-                    &first,
-                    reference,
-                    "has returned the payment, and differs from this",
-                ));
+                let cause = "has returned the payment, and differs from this";
+                return Err(self.conflict(first, reference, cause).await);
             }
         }
         let most = Return::MAX_ATTEMPTS;
@@ -142,10 +141,11 @@ impl App {
                 Some((_, first)) => first,
                 None => self.deliver(reference, &action, &plaintext, reader).await?,
             };
-            match self.is_own(first.id, reference, &action, &Details::NONE) {
-                true => Ok((reference, final_status(first))),
-                false => Err(taken(&first, reference, "has delivered another message with its id")),
+            if !self.is_own(first.id, reference, &action, &Details::NONE) {
+                let cause = "has delivered another message with its id";
+                return Err(self.conflict(first, reference, cause).await);
             }
+            Ok((reference, final_status(first)))
         };
         let told =
             join_all(tellings.iter().map(tell)).await.into_iter().collect::<Answer<Vec<_>>>()?;

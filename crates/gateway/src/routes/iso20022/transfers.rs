@@ -18,7 +18,6 @@ use super::{Size, proved, stalled};
 use crate::messaging::require_directory;
 use crate::post::Reader;
 use crate::refusal::{Answer, Refusal};
-use crate::routes::pay::conflict;
 use crate::{App, in_time, members};
 
 const RECEIPTS_AT_ONCE: usize = 32;
@@ -312,17 +311,15 @@ impl App {
         // Another hold gives a credit transfer no status, however it ends.
         let present =
             if instruction.is_interbank() { first } else { self.up_to_date(first).await? };
-        let doubt = |cause: &str| {
+        let doubt = async |cause: &str| {
             let advice = "Look it up, and send the other transactions again without that one";
-            let message = format!("the order {} {cause}. {advice}", first.id);
-            conflict(&present, reference).with(|body| body.error.message = message)
+            Err(self.conflict(present, reference, &format!("{cause}. {advice}")).await)
         };
         // No status would be final while the transaction's own reference is free.
         if !is_own {
-            return Err(doubt("has another spelling of a transaction's reference, and may be it"));
+            return doubt("has another spelling of a transaction's reference, and may be it").await;
         }
-        let unlike =
-            || doubt("has a transaction's reference, but is still held, or may be another payment");
+        let unlike = "has a transaction's reference, and may or may not be that transaction";
         let ending = match instruction.ending(account, proved(present)) {
             Some(ending) => ending,
             None => {
@@ -330,7 +327,7 @@ impl App {
                     self.read(async { Ok(Box::pin(self.light().receipt_of(&first)).await) });
                 let order = match receipt.await? {
                     Err(error) if error.is_pruned() && instruction.is_interbank() => {
-                        return Err(unlike());
+                        return doubt(unlike).await;
                     }
                     receipt => receipt?.transfer.order,
                 };
@@ -341,7 +338,10 @@ impl App {
                 Ending::Other(proved(present), Some(order.into()))
             }
         };
-        instruction.status(ending, is_marked).ok_or_else(unlike)
+        match instruction.status(ending, is_marked) {
+            Some(status) => Ok(status),
+            None => doubt(unlike).await,
+        }
     }
 
     /// `first` is the outcome of the order that asks for `hold`. A passed deadline proves nothing.

@@ -171,7 +171,7 @@ pub(super) fn describe_outcome(record: &Record) -> String {
 pub(super) fn outcome_in_block(outcome: Outcome, height: Height) -> String {
     match outcome {
         Outcome::Settled => format!("settled in block {height}"),
-        Outcome::Held => format!("held in block {height}, which pays nobody yet"),
+        Outcome::Held => format!("held in block {height}, which does not show how the hold ends"),
         Outcome::Declined => format!("declined in block {height}, so the held money is back"),
         Outcome::Expired => format!("expired in block {height}, so the held money is back"),
         Outcome::Delivered => format!("delivered in block {height}, which pays nobody"),

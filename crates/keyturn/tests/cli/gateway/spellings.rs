@@ -70,11 +70,13 @@ fn every_spelling_finds_a_paid_transaction_and_none_pays_it_again() {
     let (sandbox, _net) = with_bank(&quick(1));
     let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
     assert_eq!(statuses(&gateway, &by_txid()), "ACSC");
-    let paid = gateway.read("/v1/payments/AAAADEFFXXX%2FTX-1")["id"].take();
+    let first = gateway.read("/v1/payments/AAAADEFFXXX%2FTX-1");
+    let paid = first["id"].clone();
     for text in OTHERS {
         let path = format!("/v1/payments/{}", text.replace('/', "%2F").replace(' ', "%20"));
-        assert_eq!(gateway.read(&path)["id"], paid);
-        assert_eq!(refused(409, "conflict", gateway.pay(&order(text, 100)))["first"]["id"], paid);
+        assert_eq!(gateway.read(&path), first);
+        let rival = refused(409, "conflict", gateway.pay(&order(text, 100)))["first"].take();
+        assert_eq!([&rival["id"], &rival["reference"]], [&paid, &first["reference"]]);
         for command in commands(&sandbox, text) {
             let (status, said) = sandbox.run(&command);
             assert!(status == 1 && said.to_string().contains(paid.as_str().unwrap()), "{said}");
@@ -142,11 +144,12 @@ fn every_route_meets_what_an_earlier_release_paid_in_mixed_case_or_with_spaces()
                 met(gateway, &by_txid().replace("TX-1", &format!("TX-{number}"))),
                 "settled"
             );
-            assert_eq!(&ok(gateway.pay(&order(&text, 100)))["id"], id);
-            assert_eq!(
-                &gateway.read(&format!("/v1/payments/{}", text.replace('/', "%2F")))["id"],
-                id
-            );
+            let repeat = ok(gateway.pay(&order(&text, 100)));
+            let found = gateway.read(&format!("/v1/payments/{}", text.replace('/', "%2F")));
+            assert_eq!([&repeat["id"], &found["id"]], [id; 2]);
+            let asked = text.parse::<keyturn_client::ReferenceText>().unwrap().reference();
+            assert_ne!(found["reference"], asked.to_string());
+            assert_eq!(repeat["reference"], found["reference"]);
         }
         for command in commands(&sandbox, &text) {
             let said = sandbox.ok(&command);

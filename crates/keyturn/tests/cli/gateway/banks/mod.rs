@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde_json::Value;
 
 use super::iso20022::{message, post, texts};
-use super::{Gateway, ok};
+use super::{Gateway, ok, refused};
 use crate::support::{BINARY, Sandbox};
 
 const OPENING: u64 = 500_000_000;
@@ -141,6 +141,12 @@ fn assert_valid(xml: &str) {
     child.stdin.take().unwrap().write_all(xml.as_bytes()).unwrap();
     let output = child.wait_with_output().unwrap();
     assert!(output.status.success(), "{}\n{xml}", String::from_utf8_lossy(&output.stderr));
+}
+
+/// What a conflict says of the order that has the reference.
+#[track_caller]
+fn first_outcome(answer: (u16, Value)) -> String {
+    refused(409, "conflict", answer)["first"]["outcome"].as_str().unwrap().to_owned()
 }
 
 /// Each transaction is the end of a UETR, and an amount.

@@ -77,11 +77,17 @@ fn a_bank_names_anothers_payment_with_no_id_of_the_inbox() {
     let town = Town::new();
     let [alder, birch] = town.both();
     let by_id = transfer(1).replace("<UETR>3f2b8c1e-7a45-4d09-9b6e-000000000001</UETR>", "");
-    assert_eq!(alder.transfer(&by_id, &birch, ACCEPT).1, "ACSC");
     let (own, payer) = ("<OrgnlTxId>TX-1</OrgnlTxId>", agent("DbtrAgt", "BANKDE00"));
     let details = format!(
         r#"<OrgnlTxRef><IntrBkSttlmAmt Ccy="EUR">12.50</IntrBkSttlmAmt>{payer}</OrgnlTxRef>"#
     );
+    std::thread::scope(|scope| {
+        let status = scope.spawn(|| alder.send(&by_id));
+        let [message] = birch.receive();
+        refused(503, "unknown", birch.post(&repayment("R-1", own, "5", &details)));
+        birch.send(&answer(&message["id"], ACCEPT));
+        assert_eq!(status.join().unwrap(), "ACSC");
+    });
     assert_eq!(
         [alder.send(&enquiry(own)), birch.send(&enquiry(&(own.to_owned() + &details)))],
         ["ACSC"; 2]
@@ -224,7 +230,8 @@ fn either_bank_proves_a_message_and_neither_can_change_it() {
     });
     let disclose =
         |xml| send(alder.gateway.request(Method::POST, "/v1/iso20022/disclose").body(xml));
-    refused(409, "conflict", disclose(transfer(1).replace("Ann", "Bob")));
+    let changed = [1, 2].map(|it| first_outcome(disclose(transfer(it).replace("Ann", "Bob"))));
+    assert_eq!(changed, ["declined", "settled"]);
     let write = |file: &Value| fs::write(sandbox.path("file"), file.to_string()).unwrap();
     for file in [&first, &ok(disclose(transfer(1)))] {
         write(file);

@@ -11,9 +11,9 @@ use keyturn_payments::period::now_ms;
 
 use super::*;
 use crate::gateway::refused;
-use crate::operators::api;
+use crate::operators::{activation, api, pass};
 use crate::relay::{Fault, Relay};
-use crate::support::until;
+use crate::support::{at_version, quick, until};
 
 pub fn holds(path: &Path, word: &[u8]) -> bool {
     match fs::read_dir(path) {
@@ -43,20 +43,20 @@ fn a_transfer_keeps_its_status_at_any_copy_with_no_history_and_no_node_has_a_cus
     );
     let forgetful = town.gateway(0, &format!("--node {}", pruned.url));
     let all = transfers(&[(1, "12.50"), (2, "12.50"), (3, "1"), (4, "99000000")]);
-    for copy in [&alder, &hasty, &forgetful] {
+    let ended = ["settled", "settled", "declined", "expired"];
+    for (copy, outcomes) in [(&alder, ended), (&hasty, ended), (&forgetful, ["unknown"; 4])] {
         assert_eq!(copy.send(&all), "ACSC RJCT AC04 RJCT AB05 RJCT AM04");
-        for other in
-            [transfer(1).replace("Ann", "Bob"), transfers(&[(1, "13")]), transfers(&[(2, "13")])]
-        {
-            refused(409, "conflict", copy.post(&other));
-        }
+        let [one, two, three] = [1, 2, 3].map(|it| transfers(&[(it, "13")]));
+        let changed = [transfer(1).replace("Ann", "Bob"), one, two, three];
+        assert_eq!(changed.map(|it| first_outcome(copy.post(&it))), outcomes);
     }
     let amount = r#"<OrgnlTxRef><IntrBkSttlmAmt Ccy="EUR">12.5</IntrBkSttlmAmt></OrgnlTxRef>"#;
     assert_eq!(forgetful.send(&enquiry(&(uetr(2) + amount))), "RJCT AC04");
     town.sandbox.ok("member add test:5 --agent MUTEDEFF --from test:0");
     assert_eq!(alder.send(&transfer(6).replace("BANKDE01", "MUTEDEFF")), "ACSC");
-    for asked in [2, 6].map(|it| enquiry(&(uetr(it) + &amount.replace("12.5", "99")))) {
-        refused(409, "conflict", alder.post(&asked));
+    for (number, outcome) in [(1, "settled"), (2, "declined"), (3, "expired"), (6, "settled")] {
+        let asked = enquiry(&(uetr(number) + &amount.replace("12.5", "99")));
+        assert_eq!(first_outcome(alder.post(&asked)), outcome);
         refused(503, "pruned", forgetful.post(&asked));
     }
     assert_eq!([1, 3, 9].map(|it| alder.send(&enquiry(&uetr(it)))), ["ACSC", "RJCT AB05", "PDNG"]);
@@ -91,6 +91,7 @@ fn an_end_finds_its_message_at_a_copy_that_starts_between_the_two() {
         let ([three], between) = (birch.receive(), birch.cursor.lock().clone());
         assert_eq!(late.join().unwrap(), "RJCT AB05");
         assert_eq!(birch.send(&enquiry(&about(&one["id"]))), "PDNG");
+        assert_eq!(first_outcome(alder.post(&transfers(&[(1, "7")]))), "held");
         for (wrong, cause) in [
             (uetr(2) + ACCEPT, "OrgnlUETR"),
             (format!("<OrgnlEndToEndId>X</OrgnlEndToEndId>{ACCEPT}"), "OrgnlEndToEndId"),
@@ -109,6 +110,24 @@ fn an_end_finds_its_message_at_a_copy_that_starts_between_the_two() {
         assert_eq!(named, [&three["id"], &one["id"], &two["id"]]);
         assert_eq!(texts(&ends[1]["xml"], &["OrgnlEndToEndId", "TxSts"]), "INV-1 ACSC");
     });
+}
+
+/// The log has no end of a hold from before protocol version 7.
+#[test]
+fn a_status_request_gives_the_end_of_a_hold_that_ended_before_the_raise() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&at_version(6, quick(1)));
+    let held = "--amount 5 --hold 600 --reference 3f2b8c1e-7a45-4d09-9b6e-000000000001";
+    let id = sandbox.ok(&format!("transfer --from test:0 --to test:1 {held}"))["id"].take();
+    sandbox.ok(&format!("hold accept {} --from test:1", id.as_str().unwrap()));
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--asset EUR --decimals 2 --issuer test:0"));
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 7"));
+    for step in ["key", "add test:0 --agent BANKDE00", "start"] {
+        sandbox.ok(&format!("member {step} --from test:0"));
+    }
+    let bank =
+        Bank { gateway: Gateway::start(&sandbox, "--from test:0"), cursor: Mutex::default() };
+    assert_eq!(bank.send(&enquiry(&uetr(1))), "ACSC");
 }
 
 #[test]
@@ -225,7 +244,7 @@ fn a_copy_with_an_old_file_waits_for_the_new_one_and_a_lost_key_is_a_problem() {
         fs::remove_file(sandbox.path(bank).join("member.secret")).unwrap();
         sandbox.ok(&format!("member key --from {bank} --lost"));
     }
-    refused(409, "conflict", alder.post(&transfer(1)));
+    assert_eq!(first_outcome(alder.post(&transfer(1))), "settled");
     let listed = town.gateway(1, "").page("");
     assert!(listed[1]["problem"].as_str().unwrap().contains("no longer has"), "{}", listed[1]);
     assert_eq!(
