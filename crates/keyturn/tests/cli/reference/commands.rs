@@ -10,7 +10,7 @@ const INTRODUCTION: &str = "\
 # Commands
 
 This page lists every command of `keyturn` with its options, as `keyturn COMMAND --help` does.
-Every command also takes `--json`. [The command line](../cli.md) has the conventions, the exit statuses and the JSON fields.
+Every command also takes `--json`. [The command line](../cli.md) has the conventions and the exit statuses, and [JSON fields](json.md) what each prints.
 
 ";
 

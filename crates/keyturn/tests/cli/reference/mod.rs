@@ -2,6 +2,7 @@
 
 mod commands;
 mod http;
+mod json;
 mod metrics;
 mod settings;
 
