@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use keyturn_chain::Height;
 use keyturn_lab::sim::{Effect, Kind, Rule, Setup, Simulation};
-use keyturn_protocol::Standing;
+use keyturn_protocol::{Consensus, Message, Standing};
+use keyturn_storage::ChainReader;
 
 use crate::{ALL, running_with, seconds};
 
@@ -121,4 +123,20 @@ fn a_standby_catches_up_though_one_of_a_bare_quorum_of_peers_never_answers() {
     network.impose(Rule::lose(3, standby).of_kinds([Kind::Recovery]));
     network.start(standby);
     assert!(network.wait_for(|network| network.status(standby).caught_up) < seconds(10));
+}
+
+/// The story of seed 502. A guest tells validators its height only when a link opens.
+#[test]
+fn old_bodies_come_from_a_guest_whose_first_word_was_lost() {
+    let mut network = seated(1, 4);
+    let standby = add_standby(&mut network);
+    network.impose(
+        Rule::lose(standby, ALL)
+            .only(|message| matches!(message, Message::Consensus(Consensus::Presence { .. }))),
+    );
+    network.start(standby);
+    network.wait_for(|network| network.chain_of(standby).stock().signed.contains(&2));
+    (0..4).for_each(|node| network.chain_of(node).remove_bodies(Height(2)..Height(3)));
+    let took = network.wait_for(|network| network.chain_of(3).stock().signed.contains(&2));
+    assert!(took < seconds(30), "{took:?}");
 }

@@ -188,11 +188,10 @@ impl Peers {
     }
 
     /// Passes on the claims below the `open` height. The executor needs them only to fetch old bodies,
-    /// and would otherwise never hear again of a peer that stays in step with this node.
+    /// and would otherwise never hear again of a peer that stays in step with this node. Nor would it ever
+    /// hear of a guest whose only word on its height was lost.
     pub fn remind_executor(&self, open: Height, fx: &mut Effects) {
-        for (&peer, link) in
-            self.links.iter().filter(|(_, link)| (Height(1)..open).contains(&link.claimed))
-        {
+        for (&peer, link) in self.links.iter().filter(|(_, link)| link.claimed < open) {
             fx.task(Task::PeerAt(peer, link.claimed));
         }
     }
