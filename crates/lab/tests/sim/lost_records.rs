@@ -44,6 +44,9 @@ fn a_prepare_certificate_forms_again_with_a_voter_that_missed_the_proposal() {
     assert!(network.wait_for(|network| network.height() >= open + 2) < seconds(30));
     assert_eq!(network.header_at(open).round, Round(0));
     assert_eq!(network.counts().equivocations, 0);
+    let (absent, ballot) = ((leader + 1) % 4, Ballot::Prepare(network.header_at(open).hash()));
+    let signed = network.signed_by(absent, open);
+    assert!(signed.iter().any(|it| (it.round, it.ballot) == (Round(0), ballot)), "{signed:?}");
 }
 
 #[test]

@@ -339,6 +339,18 @@ fn cold_genesis_accounts_keep_a_restore_from_nothing_else() {
 }
 
 #[test]
+fn a_restore_takes_nothing_below_a_hole_that_lies_before_its_checkpoint() {
+    let mut world = World::new(1, &[(0, 0)]);
+    world.run_for(12);
+    world.store.0.lock().archive.retain(|name, _| !name.contains("/000000000089-"));
+    assert!(!world.is_listed(8) && world.is_listed(10));
+    let mut node = Stopped::new(0, Height(105), Retention::default());
+    let error = node.restore(vec![world.archive()]).unwrap_err();
+    assert_eq!(node.disk.extent().headers, Height::GENESIS, "{error}");
+    assert!(error.contains("nothing is taken"), "{error}");
+}
+
+#[test]
 fn a_certificate_of_another_history_hides_none_in_a_second_copy_from_a_restore() {
     let [holed, whole] = [(); 2].map(|()| {
         let mut world = World::new(1, &[(0, 0), (0, 0), (1, 0), (1, 0)]);
