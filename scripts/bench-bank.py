@@ -3,6 +3,7 @@
 
 import argparse
 import http.client
+import json
 import os
 import re
 import statistics
@@ -11,12 +12,13 @@ import threading
 import time
 import uuid
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from tempfile import TemporaryDirectory
 
-from localnet import TRANSACTION, Localnet, pacs_008, scratch_network
+from localnet import TRANSACTION, Gateway, Localnet, pacs_008, scratch_network
 
 ROWS_A_FILE = 500_000
 
@@ -117,6 +119,11 @@ def beside_a_liar(net: Localnet) -> None:
         report(f"payment if one node {lie}", partial(pay, net, f"--node={named}"), 20)
 
 
+def message(count: int, transaction: str = TRANSACTION) -> bytes:
+    uetrs = (f"<UETR>{uuid.uuid4()}" for _ in range(count))
+    return pacs_008(re.sub("<UETR>[^<]*", it, transaction) for it in uetrs)
+
+
 def messages(net: Localnet, port: int) -> None:
     def transfer(texts: list[bytes], count: int) -> None:
         if gateway.call("/v1/iso20022", texts.pop()).count(b">ACSC<") != count:
@@ -125,10 +132,6 @@ def messages(net: Localnet, port: int) -> None:
     def statement(path: str, count: int) -> None:
         if gateway.call(path).count(b"<Ntry>") != count:
             raise SystemExit("the statement lacks an entry")
-
-    def message(count: int) -> bytes:
-        uetrs = (f"<UETR>{uuid.uuid4()}" for _ in range(count))
-        return pacs_008(re.sub("<UETR>[^<]*", it, TRANSACTION) for it in uetrs)
 
     with net.gateway(port) as gateway:
         for count in (1, 100, 10_000):
@@ -141,14 +144,66 @@ def messages(net: Localnet, port: int) -> None:
             report(name, partial(statement, path, 9 * count), 5)
 
 
+def between_banks(net: Localnet, port: int) -> None:
+    """The payer's bank sends one pacs.008. The other reads its inbox, and accepts what is there."""
+    token = (net.directory / "net/token").read_text().strip()
+    payer, payee = Gateway(port, token, 0), Gateway(port + 1, token, 0)
+
+    def accept(count: int, cursor: str, listed: list[float]) -> None:
+        start, answers = time.monotonic(), []
+        while count:
+            page = json.loads(payee.call(f"/v1/iso20022/inbox?cursor={cursor}&wait=30"))
+            ids = [it["id"] for it in page["messages"] if it["kind"] == "pacs.008"]
+            count, cursor, last = count - len(ids), page["cursor"], time.monotonic()
+            if ids:
+                answers.append(pool.submit(payee.call, "/v1/iso20022", acceptance(ids)))
+        listed.append((last - start) * 1000)
+        for answer in answers:
+            answer.result()
+
+    def transfer(texts: list[bytes], count: int, listed: list[float]) -> None:
+        cursor = json.loads(payee.call("/v1/iso20022/inbox?cursor=now"))["cursor"]
+        accepting = pool.submit(accept, count, cursor, listed)
+        if payer.call("/v1/iso20022", texts.pop()).count(b">ACSC<") != count:
+            raise SystemExit("a transaction was not paid")
+        accepting.result()
+
+    one = TRANSACTION.replace("AAAADEFF", "BANKDE00").replace("BBBBFRPP", "BANKDE01")
+    one = one.replace("12.50", "0.01")
+    with ThreadPoolExecutor() as pool:
+        for count in (1, 100, 10_000):
+            texts, listed = [message(count, one) for _ in range(5)], list[float]()
+            job = partial(transfer, texts, count, listed)
+            report(f"pacs.008 of {count} credit transfers", job, len(texts))
+            print(f"all in the inbox: median {statistics.median(listed):.0f} ms", flush=True)
+
+
+def acceptance(ids: list[str]) -> bytes:
+    each = "".join(
+        f"<TxInfAndSts><OrgnlGrpInf><OrgnlMsgId>{it}</OrgnlMsgId>"
+        "<OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf><TxSts>ACCP</TxSts></TxInfAndSts>"
+        for it in ids
+    )
+    return (
+        "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10'><FIToFIPmtStsRpt><GrpHdr>"
+        f"<MsgId>{uuid.uuid4().hex}</MsgId><CreDtTm>{time.strftime('%FT%T')}</CreDtTm></GrpHdr>"
+        f"{each}</FIToFIPmtStsRpt></Document>"
+    ).encode()
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("job", choices=["orders", "liar", "iso20022"])
+    parser.add_argument("job", choices=["orders", "liar", "iso20022", "inbox"])
     parser.add_argument("--orders", type=int, default=1_000_000, help="how many earlier ones")
     parser.add_argument("--validators", type=int, default=4)
     parser.add_argument("--port", type=int, default=7650, help="the gateway's")
     args = parser.parse_args()
-    with scratch_network(f"--validators={args.validators}") as net:
+    shape = [f"--validators={args.validators}"]
+    if args.job == "inbox":
+        banks = ["--banks=2", f"--gateway-port={args.port}"]
+        with scratch_network(*shape, *banks, is_made_by_up=True) as net:
+            return between_banks(net, args.port)
+    with scratch_network(*shape) as net:
         net.run("account", "new", "bank", "--suite=lattice")
         net.run("account", "open", "bank", "--from=test:0", "--amount=900000000")
         jobs: dict[str, Callable[[], None]] = {

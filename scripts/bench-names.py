@@ -74,6 +74,10 @@ class Link(asyncio.Protocol):
     def connection_made(self, transport: Any) -> None:
         self.transport = transport
 
+    def connection_lost(self, _: Exception | None) -> None:
+        if self.due:
+            self.ends.append((float("inf"), "closed", 0))
+
     def data_received(self, data: bytes) -> None:
         self.answer += data
         head, _, body = self.answer.partition(b"\r\n\r\n")
@@ -84,7 +88,7 @@ class Link(asyncio.Protocol):
         ):
             paid = body.count(b">ACSC<") + body.count(b'"outcome":"settled"')
             self.ends.append((time.time() - self.due, head[9:12].decode(), paid))
-            self.answer = b""
+            self.due, self.answer = 0.0, b""
             self.idle.append(self)
 
 
@@ -102,6 +106,8 @@ async def call(load: Load, rate: float, seconds: float) -> list[tuple[float, str
     for number, request in enumerate(requests):
         if (due := start + number / rate) > time.time() or number % 16 == 0:
             await asyncio.sleep(due - time.time())
+        while idle and idle[-1].transport.is_closing():
+            idle.pop()
         link = idle.pop() if idle else await connect()
         link.due = due
         link.transport.write(request)
@@ -194,7 +200,7 @@ def measure(args: argparse.Namespace, net: Localnet, load: Load) -> None:
     p50, p99 = (ends[int(len(ends) * it)][0] for it in (0.5, 0.99))
     print(
         f"{load.kind:5} {paid} of {len(ends) * size} paid, {moved} moved; p50 {p50:.2f} s, p99 {p99:.2f} s; "
-        f"{(cpu_s(process) - busy) / args.seconds:.1f} cores; {dict(Counter(it[1] for it in ends))}",
+        f"{(cpu_s(process) - busy) / max(paid, 1) * 1e6:.0f} µs each; {dict(Counter(it[1] for it in ends))}",
         flush=True,
     )
 

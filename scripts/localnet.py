@@ -57,9 +57,9 @@ class Localnet:
         )
 
     @contextmanager
-    def running(self) -> Iterator[Self]:
+    def running(self, *options: object) -> Iterator[Self]:
         try:
-            self.localnet("up")
+            self.localnet("up", *options)
             yield self
         finally:
             self.localnet("down")
@@ -135,13 +135,19 @@ class Gateway:
 
 
 @contextmanager
-def scratch_network(*options: object, binary: str = "keyturn") -> Iterator[Localnet]:
-    """A script's running network. It goes with its directory, also at SIGTERM."""
+def scratch_network(
+    *options: object, binary: str = "keyturn", is_made_by_up: bool = False
+) -> Iterator[Localnet]:
+    """A script's running network. It goes with its directory, also at SIGTERM.
+
+    Only `localnet up` can make one with banks.
+    """
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     with TemporaryDirectory() as scratch:
         network = Localnet(Path(scratch), binary)
-        network.init(*options)
-        with network.running():
+        if not is_made_by_up:
+            network.init(*options)
+        with network.running(*options if is_made_by_up else ()):
             yield network
 
 
