@@ -84,7 +84,7 @@ pub struct Traffic {
     pub syncs: u32,
 }
 
-/// One copy of each height's body and certificate, for many disks that all hold the same chain.
+/// One copy of each height's body, for many disks that all hold the same chain. Their certificates differ.
 #[derive(Debug, Clone, Default)]
 pub struct Pool(Arc<Mutex<Pooled>>);
 
@@ -92,8 +92,6 @@ pub struct Pool(Arc<Mutex<Pooled>>);
 struct Pooled {
     log: Arc<Mutex<Entries>>,
     bodies: BTreeMap<Height, Arc<[u8]>>,
-    /// Also by their number of signers, or the first disk to store one would decide its size for all.
-    certificates: BTreeMap<(Height, usize), Arc<Certificate>>,
 }
 
 /// A write that a crash can undo.
@@ -326,19 +324,10 @@ impl Disk {
 
     /// Returns whether its height had none.
     fn write_certificate(&mut self, certificate: &Certificate) -> bool {
-        let (height, copy) = (certificate.statement.height, || Arc::new(certificate.clone()));
-        let held = match &self.pool {
-            Some(pool) => pool
-                .0
-                .lock()
-                .certificates
-                .entry((height, certificate.signers.len()))
-                .or_insert_with(copy)
-                .clone(),
-            None => copy(),
-        };
         self.traffic.written_bytes += borsh::object_length(certificate).unwrap_or_default();
-        self.certificates.insert(height, held).is_none()
+        self.certificates
+            .insert(certificate.statement.height, Arc::new(certificate.clone()))
+            .is_none()
     }
 
     fn tip(&self) -> Height {
