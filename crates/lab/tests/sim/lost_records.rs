@@ -190,7 +190,7 @@ fn claim_height(network: &mut Simulation, sent: &RefCell<Vec<Message>>, open_hei
     }
 }
 
-/// The judge would end this run at the wiped node's first vote. The core's own tests go on to the fork.
+/// The core's own tests go on to the fork.
 #[test]
 fn a_standby_that_lags_does_not_let_a_wiped_node_sign_where_it_has_signed() {
     let (liar, laggard, wiped, active, standby) = (0, 1, 2, 3, 4);
@@ -200,11 +200,12 @@ fn a_standby_that_lags_does_not_let_a_wiped_node_sign_where_it_has_signed() {
     network.start(0..5);
     network.run_until(Height(6));
     network.corrupt(liar, []);
-    // A recent vote that the laggard could show would make rule R4 wait for another height.
-    network.impose(Rule::lose(wiped, laggard));
+    // A recent vote that a peer or a certificate could show would make rule R4 wait for another height.
+    let unheard = network.impose(Rule::lose(wiped, ALL));
     network.run_until(Height(9));
     let h = network.height().next();
     network.wait_for(|network| (0..5).all(|node| network.status(node).open_height == h));
+    network.lift(unheard);
 
     // The laggard and the standby stay at h. The active node signs at h + 1, and the third at h + 2.
     network.impose(Rule::lose([laggard, standby], ALL).both_ways());
@@ -235,6 +236,9 @@ fn a_standby_that_lags_does_not_let_a_wiped_node_sign_where_it_has_signed() {
     assert_eq!(network.status(standby).open_height, h);
     network.start(wiped);
     (0..75).for_each(|_| claim_height(&mut network, &sent, h));
+    // The certificate of h + 1 will hold it back too, but nothing ensures that a certificate has its vote.
+    let standing = network.status(wiped).standing.clone();
+    assert!(!matches!(standing, Standing::Waiting(from) if from <= h + 2), "{standing:?}");
 
     network.lift(hidden);
     network.impose(Rule::lose(liar, ALL).only(move |it| {
