@@ -31,6 +31,8 @@ pub struct Mandates {
     candidacy: Option<Candidacy>,
     /// The proposal behind it, if any, and who was ready for that at the cut-off.
     nominated: Option<(ProposalId, BTreeSet<ValidatorId>)>,
+    /// While there is a candidate: the approved proposal after the last block, even if it was postponed.
+    pending: Option<ProposalId>,
     /// What only an activated list of parameters may change.
     parameters: Settings,
     /// From this height on, a member that is not keyed has no keys at all.
@@ -59,6 +61,7 @@ impl Mandates {
             locked: None,
             candidacy: None,
             nominated: None,
+            pending: None,
         }
     }
 
@@ -84,6 +87,8 @@ impl Mandates {
         if next.0.is_multiple_of(self.epoch_blocks) {
             self.check_acceptance(next, old, new, books)?;
         }
+        let pending = self.candidacy.as_ref().and_then(|_| governance.view().pending);
+        self.pending = pending.map(|it| it.terms.proposal);
         let locked = self.locked.take_if(|(activation, ..)| *activation <= next);
         let due = locked.unwrap_or((next, old.version, old.suite));
         require!(
@@ -274,8 +279,7 @@ impl Mandates {
                 }
                 (Request::Ready(report), ..) => self.reports.push((height, id, report.clone())),
                 (Request::Notice(notice), ..) if Candidacy::read(*notice).is_some() => {
-                    let is_replaced =
-                        self.nominated.iter().any(|(name, _)| self.replaces(*name, id));
+                    let is_replaced = self.pending.is_some_and(|name| self.replaces(name, id));
                     let kept = committee.signer(id).ok().filter(|_| !is_replaced);
                     let Some(candidacy) = &mut self.candidacy else {
                         return require!(false, Replay, "block {height} answers no candidate");
