@@ -258,6 +258,11 @@ impl Error {
         )
     }
 
+    /// While another node is silent. After a power cut, some connections break and others only fall silent.
+    pub(crate) fn is_worth_asking_again(&self) -> bool {
+        self.is_passing() || matches!(self, Self::Unreachable { .. })
+    }
+
     /// The failure of a read that nodes have failed with `errors`. No node's answer hides that the
     /// read is worth another try, nor what most others say.
     pub(crate) fn of_all(errors: impl IntoIterator<Item = Self>) -> Self {

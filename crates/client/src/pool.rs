@@ -136,7 +136,7 @@ impl Pool {
             // A silent node must not keep the others from being asked again.
             let may_repeat = next.is_none()
                 && start.elapsed() < MOST_PATIENCE
-                && failures.values().any(may_be_back);
+                && failures.values().any(Error::is_worth_asking_again);
             tokio::select! {
                 answer = asked.next() => match answer {
                     None => return Err(Error::of_all(failures.into_values())),
@@ -149,7 +149,7 @@ impl Pool {
                 },
                 () = self.wait_out(patience), if next.is_some() => {}
                 () = sleep(LEAST_PATIENCE), if may_repeat => {
-                    let passing = failures.extract_if(.., |_, error| may_be_back(error));
+                    let passing = failures.extract_if(.., |_, error| error.is_worth_asking_again());
                     asked.extend(passing.map(|(node, _)| ask(node)));
                 }
             }
@@ -173,11 +173,6 @@ impl Pool {
         };
         answer.inspect(|_| self.note_read(node, sent))
     }
-}
-
-/// After a power cut, some connections break at once and others only fall silent.
-fn may_be_back(failure: &Error) -> bool {
-    failure.is_passing() || matches!(failure, Error::Unreachable { .. })
 }
 
 #[cfg(test)]

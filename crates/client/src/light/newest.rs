@@ -420,11 +420,11 @@ impl Light {
                 let has_claim = !claims.is_empty() || best.is_some();
                 let is_asked_again = answer.as_ref().is_err_and(|error| match has_claim {
                     true => error.api_code() == Some(ErrorCode::Busy),
-                    false => error.is_passing() && !unheard.is_empty(),
+                    false => error.is_worth_asking_again() && !unheard.is_empty(),
                 });
-                match is_asked_again {
-                    true => asked.push(ask(index, Some(READ_PAUSE))),
-                    false => awaited.iter_mut().for_each(|awaited| _ = awaited.remove(&index)),
+                asked.extend(is_asked_again.then(|| ask(index, Some(READ_PAUSE))));
+                if !is_asked_again || matches!(answer, Err(Error::Unreachable { .. })) {
+                    awaited.iter_mut().for_each(|awaited| _ = awaited.remove(&index));
                 }
                 match answer {
                     Ok(claim) => {

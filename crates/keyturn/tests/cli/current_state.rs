@@ -1,8 +1,12 @@
 //! A proof is not enough for an answer to be current.
 
+use std::net::TcpListener;
 use std::sync::Arc;
+use std::time::Duration;
 
+use keyturn::commands::block_on;
 use keyturn_api::ErrorCode;
+use keyturn_client::Light;
 use serde_json::Value;
 
 use crate::relay::{Fault, Relay};
@@ -65,6 +69,23 @@ fn a_node_that_is_a_moment_behind_fails_no_payment() {
         let balancer = Relay::new(&net.network.validators[0].api, route, lagging);
         sandbox.ok(&format!("{PAY} --node {}", balancer.url));
     }
+}
+
+#[test]
+fn a_node_that_comes_back_ends_a_read_while_another_stays_silent() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let silent = format!("http://{}", listener.local_addr().unwrap());
+    let nodes = [silent, net.network.validators[0].api.clone()];
+    let light = Light::new(net.home(0).genesis().unwrap(), None, &nodes).unwrap();
+    net.kill(&[0]).unwrap();
+    std::thread::scope(|scope| {
+        let read = scope.spawn(|| block_on(async { Ok(light.quick_tip().await?) }));
+        std::thread::sleep(Duration::from_secs(1));
+        net.start(&[0]).unwrap();
+        read.join().unwrap().unwrap();
+    });
 }
 
 #[test]
