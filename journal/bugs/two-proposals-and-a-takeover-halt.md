@@ -21,3 +21,6 @@ A validator of an earlier release takes such a proposal for unjustified, so the 
 
 **Tests.** `a_takeover_after_a_commit_in_a_round_with_two_proposals_halts_nothing`, and `crates/consensus/tests/split_round.rs`. The model check now looks for dead ends beside a liar and a standby,
 and found this one in five steps before the fix. It explores the rule for forks over three rounds. The simulator's judge no longer excuses this halt, and has its own reading of the rule. Until it got that, 58 of 7,000 seeds failed on proposals that rest on it.
+
+**Rule 8 since then.** Rule 9 also ends the round that rule 8 was made for. With rule 8 taken out, its story still commits, and the full model check finds no dead end.
+So the story asserts the vote itself, and the planted bug `never-echoes` no longer names the model. Whether any run still needs rule 8 is open.
