@@ -450,3 +450,55 @@ A late block of the new build stays due at its old time, by [its arrears](cycle.
 - **With lattice accounts the machines are busy.** The node takes 39% of the core, sending and the tunnels 27%, and the host 9%. While a wave returns, 14% is idle. The slowest voters then need over half a second to verify and execute, and the chain makes 1.4 to 1.7 blocks a second.
 - **Blocks of 250 ms gained nothing in the tail, and this pair is worse than 0.4.1's.** A certificate takes about as long as the interval. We keep 3.6 blocks a second where 0.4.1 keeps 2.8, which shortens the median by 4%. The new build's worst ten seconds are those of the silent loss.
 - **A return** takes a fifth less time than on 0.4.1 in the migration run, and misses its target by 1.4 s at the median. [Its phases](returning.md#what-is-left) are loading the state, redoing blocks and claiming the seat.
+
+### What they showed on four cores
+
+The build is 93dd5be7, which has [the fixes for a load's first seconds and for silent nodes](first-seconds.md). One set of machines with IFMA made these runs, on hosts that withheld 1 to 5% at the median and about half at the worst.
+All passed their audit and lost nothing. Only the singly signed row was run beside 0.4.1 again, 17 minutes later. The other two pairs are [above](#what-they-showed-on-four-cores-2).
+
+| Three waves and both activations | Seed | Median, ms | p99 | Worst ten seconds (target) | Sent again | Each wave votes again, s: half (the last) | The most that a return raised the p99 |
+|---|---|---|---|---|---|---|---|
+| 12,000 singly | 2083614695 | 752 | 1,460 | 1,998 (2,000) | 2.3% | **4.1** (6.6); 3.8 (7.8); 3.7 (5.2) | **1.65 times** |
+| The same on 0.4.1 | | 1,145 | 19,449 | 24,238 | 29.5% | 6.9 (14.6); 6.2 (15.1); 6.9 (16.0) | 1.20 |
+| 65,000 through gateways | 1755579026 | 643 | 1,111 | 1,379 (1,500) | 1.6% | **6.1** (8.7); **6.3 (21.2)**; 6.0 (9.3) | **1.21** |
+| 200,000 in bulks | 1799207983 | 639 | 971 | 1,243 (2,000) | 1.0% | 9.3 (11.9); 7.4 (**26.0**); 9.9 (**22.5**) | 1.11 |
+| 10,000 credit transfers | 1600878406 | 1,688 | 2,696 | **3,738** (3,000) | 7.3% | 5.8 (21.9); 7.5 (17.2); 5.5 (6.9) | 1.06 |
+| The stretches, with one killed wave in 66 s: 18,000 singly | 736668935 | 1,136 | 2,256 | **2,574** (2,000) | 3.5% | 4.8 (11.9) | 0.81 |
+| 400,000 in bulks | 4105880791 | 758 | 1,593 | **2,754** (2,000) | 3.3% | 11.4 (31.2) | 0.79 |
+
+| While a wave is down: ms after due; half; 90%; the last | Singly | Singly, 0.4.1 | Gateways | Bulks | Credit transfers | 18,000 singly | 400,000 in bulks |
+|---|---|---|---|---|---|---|---|
+| Has the draft and its batches | 133; 157; 204 | 121; 184; 236 | 69; 74; 98 | 67; 73; 125 | 78; 94; 139 | 223; 325; 436 | 79; 83; 109 |
+| Has verified and executed | 144; 178; 267 | 147; 215; 333 | 90; 106; 220 | 99; 120; 231 | 112; 140; 266 | 263; 376; 581 | 134; 154; 212 |
+| Sends commit | 242; 250; 282 | 329; 359; 426 | 168; 178; 239 | 176; 184; 233 | 213; 224; 280 | 512; 553; 601 | 215; 222; 236 |
+| Has the certificate (the limit is 120) | 334; 354; 410 | 477; 515; 604 | 227; 236; 276 | 232; 240; 281 | 274; 285; 328 | 621; 642; 686 | 266; 272; 286 |
+| Has stored the block | 348; 378; 506 | 492; 539; 675 | 234; 247; 341 | 237; 250; 423 | 290; 312; 431 | 637; 666; 929 | 276; 302; 472 |
+| Blocks a second | 2.00 | 1.48 | 2.00 | 2.00 | 2.00 | 1.78 | 2.00 |
+| Computing in the node; outside it; idle | 29%; 14%; 52% | 31%; 14%; 50% | 12%; 14%; 68% | 17%; 9%; 69% | 14%; 16%; 65% | 39%; 18%; 38% | 29%; 12%; 56% |
+| Mbit/s sent: half; the most | 358; 446 | 363; 523 | 71; 177 | 146; 212 | 131; 269 | 533; 657 | 283; 426 |
+| The last tenth to prepare lost most to: batches; executing | 63%; 32% | 82%; 16% | 14%; 76% | 25%; 70% | 39%; 55% | 78%; 19% | 21%; 74% |
+| Cores that their hosts withheld | 0.63 | 0.36 | 1.02 | 0.61 | 0.98 | 0.44 | 0.32 |
+| Payments that missed a block | 4.2% | | 4.8% | 0.9% | 12.5% | 42% | 0.8% |
+
+| With no wave, and lattice payments signed singly | The overload (731158310) | The halt (1507894205) |
+|---|---|---|
+| The load | 14,000, 40,000 and 14,000 a second. Clients give up after 0.1 s of `busy` | 14,000 a second, with two waves frozen for 30 s. Clients give up after 5 s |
+| What was answered | 20,199 a second at the height, at a p99 of **5.6 s** | All that the nodes had accepted |
+| Sent again | 18.4% | 14.5% |
+| The backlog is gone after, s | 4.8 | 12.4 |
+| Waits are normal after, s | 1 | **25**. Two seconds have a p99 of 1.5 s or less after 12 |
+| With all up: has its batches; has the certificate, at the median, ms after due | 203; 401 | 196; 358 |
+| Blocks a second; idle; Mbit/s sent at the median | 1.56; 36%; 563 | 1.77; 43%; 464 |
+| The last tenth to prepare lost most to batches | 73% | 81% |
+| Payments whose pass was declined | 10% | 37% |
+
+**What stands in the way on four cores:**
+
+- **The three rows of plain payments meet their worst ten seconds,** and the singly signed one only by 2 ms, so another run may miss. Their p99s are 1.3 to 2.0 times the limit. The first two seconds of the singly signed load now have a p99 of 1.2 s, where they had 3.0.
+- **0.4.1 took 24 s here and 2.5 s in the last pair,** with the same load. This time it fell behind after the silent loss. So one pair says little of how large the gain is.
+- **Credit transfers** miss in the six seconds around the silent loss, whose p99s are 3.8 to 4.2 s. Of the other 94 stretches of two seconds, two are over 3.0 s. A transfer needs two blocks and two reads, so it can meet a silent node four times.
+  Mending the gateways' trust took 0.6 s off, on other hosts, and no transfer was rejected. What remains of that spike is not traced.
+- **At 18,000 a second and in an overload, blocks wait for batches** while the links carry over half of their 1 Gbit/s and a third of the processor is idle. Blocks then come late, and four payments in ten miss one.
+- **After a halt** the nodes first settle what they had accepted, and the chain has only 6,000 a second to spare for that and for what clients still try. Over a third of the payments are passed to peers that are full too, and decline them.
+- **400,000 a second in bulks hold with a wave down,** at a p99 of about 1.05 s. The miss is the two seconds in which the wave is killed.
+- **A wave's median meets its target or misses it by at most 0.3 s, and its last often misses.** Single validators took over 20 s in three of the six waves through gateways and in bulks. Each of the seven that missed its target was on a host that withheld 1.0 to 1.9 of its four cores meanwhile.
