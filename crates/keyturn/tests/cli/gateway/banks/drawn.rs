@@ -93,7 +93,15 @@ impl Run {
 
     /// Each bank has two copies: 0 and 1 are the payer's.
     fn start(&self, copy: usize, options: &str) -> Gateway {
-        let (bank, nodes) = (BANKS[copy / 2], [&*self.liar[0].url, api(&self.net, 0)].join(","));
+        self.start_at(copy, &self.nodes(), options)
+    }
+
+    fn nodes(&self) -> String {
+        [&*self.liar[0].url, api(&self.net, 0)].join(",")
+    }
+
+    fn start_at(&self, copy: usize, nodes: &str, options: &str) -> Gateway {
+        let bank = BANKS[copy / 2];
         let words = format!("gateway --from {bank} --answer-within 2 --node {nodes} {options}");
         Gateway::run(&self.sandbox, self.sandbox.keyturn(&words), self.first_port + copy as u16)
     }
@@ -166,6 +174,22 @@ impl Run {
         until("it goes on", || self.sent.load(Relaxed) >= sent + 4);
     }
 
+    /// Begins or ends a fault of the liar's. Gateways soon shun it, so meanwhile one copy of each bank has
+    /// no other node.
+    fn toggle(&self, flag: usize, gateways: &mut Vec<Gateway>) {
+        let begins = !self.flags[flag].load(Relaxed);
+        self.flags[flag].store(false, Relaxed);
+        for copy in [1, 3] {
+            drop(gateways.remove(copy));
+            let nodes = if begins { self.liar[1 - flag].url.clone() } else { self.nodes() };
+            gateways.insert(copy, self.start_at(copy, &nodes, ""));
+        }
+        self.flags[flag].store(begins, Relaxed);
+        let asked = || self.liar[1 - flag].requests(["/envelopes", HISTORY][flag]).len();
+        let before = asked();
+        until("a gateway meets the fault", || !begins || asked() > before);
+    }
+
     /// Raises the version, and then has each event twice. It says from which number on the payer has had its
     /// last secret.
     fn disturb(&self, gateways: &mut Vec<Gateway>, random: &mut StdRng) -> u32 {
@@ -215,8 +239,8 @@ impl Run {
                     self.go_on();
                     sandbox.ok("member add bank1 --agent BANKDE01 --from test:0");
                 }
-                Lie => drop(self.flags[0].fetch_not(Relaxed)),
-                Prune => drop(self.flags[1].fetch_not(Relaxed)),
+                Lie => self.toggle(0, gateways),
+                Prune => self.toggle(1, gateways),
                 Forge => {
                     let invalid = FORGERIES.len() - 1;
                     forge(sandbox, &self.net, BANKS, random.random_range(0..invalid), forged);
@@ -315,6 +339,21 @@ fn both_banks_end_with_the_ledgers_status(seed: u64) {
                 ledger[own]
             ),
         }
+    }
+    let conflicts = BTreeSet::from_iter(told.iter().filter(|it| it.1 == "conflict").map(|it| it.0));
+    for number in (0..sent).filter(|&it| conflicts.contains(&reference(it))) {
+        let present = match ledger[&reference(number)] {
+            "ACSC" => "settled",
+            "RJCT AC04" => "declined",
+            "RJCT AB05" => "expired",
+            _ => "rejected",
+        };
+        until("its conflict names the end", || {
+            let (status, body) = run.call(0, random, "", Some(transfer(number)));
+            let said = body["first"]["outcome"].as_str().filter(|&it| it != "unknown");
+            assert!(said.is_none_or(|it| it == present), "it is {present}: {body}");
+            status == 200 || said.is_some()
+        });
     }
     let kinds = BTreeSet::from_iter(told.iter().map(|it| &*it.1));
     println!("{sent} transfers had {} statuses: {kinds:?}", told.len());
