@@ -10,6 +10,7 @@ pub mod messages;
 pub mod passes;
 pub mod proof_files;
 pub mod requests;
+pub mod secrets;
 pub mod signing_record;
 pub mod tables;
 
@@ -19,7 +20,7 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 10] = [
+pub const TARGETS: [Target; 11] = [
     Target { name: "archives", check: archives::check, seeds: archives::seeds },
     Target { name: "interbank", check: interbank::check, seeds: interbank::seeds },
     Target { name: "iso20022", check: iso20022::check, seeds: iso20022::seeds },
@@ -28,6 +29,7 @@ pub const TARGETS: [Target; 10] = [
     Target { name: "passes", check: passes::check, seeds: passes::seeds },
     Target { name: "proof_files", check: proof_files::check, seeds: proof_files::seeds },
     Target { name: "requests", check: requests::check, seeds: requests::seeds },
+    Target { name: "secrets", check: secrets::check, seeds: secrets::seeds },
     Target { name: "signing_record", check: signing_record::check, seeds: signing_record::seeds },
     Target { name: "tables", check: tables::check, seeds: tables::seeds },
 ];
