@@ -2,9 +2,9 @@
 
 use keyturn_chain::control::{AccountStatus, RetiredAccounts, Statuses, Terms};
 use keyturn_chain::pass::{KeyProofs, LinkWarrant, Outlook};
-use keyturn_chain::{Access, Lineage, Reader, encode};
-use keyturn_crypto::{Keys, ProtocolVersion};
-use keyturn_protocol::sync::{Ask, Request};
+use keyturn_chain::{Access, Lineage, Reader, decode, encode};
+use keyturn_crypto::{Hash, Keys, ProtocolVersion};
+use keyturn_protocol::sync::{Ask, Holdings, Piece, Reply, Request, Response};
 
 use super::decoding::{batch, messages};
 use super::*;
@@ -77,10 +77,24 @@ fn reads(nodes: &mut [TestNode; 2]) -> bool {
     reaching(nodes, &[Message::Consensus(Consensus::Batch(batch(1000).into()))]) == 1
 }
 
+/// Each reply that has a body or a part of the state, here with the bytes of a payment's sender.
+fn replies_with_payments() -> [Message; 5] {
+    let piece = Piece { bytes: vec![1; 32], is_last: true, certificate: None };
+    let holdings = Holdings { extent: Default::default(), snapshots: Vec::new() };
+    [
+        Reply::Next { stretches: Vec::new(), pieces: vec![piece.clone()] },
+        Reply::Bodies(vec![piece.clone()]),
+        Reply::Part(piece.bytes.clone()),
+        Reply::PackedBodies(vec![piece.into()]),
+        Reply::LogSegment(decode(&encode(&(0u32, vec![Hash([1; 32])]))).unwrap()),
+    ]
+    .map(|reply| Message::Response(Response { id: 1, holdings: holdings.clone(), reply }))
+}
+
 #[test]
 fn a_stranger_and_a_removed_validator_get_every_public_message_and_no_other() {
     let (hidden, public): (Vec<_>, Vec<_>) =
-        messages().into_iter().partition(Message::is_confidential);
+        messages().into_iter().chain(replies_with_payments()).partition(Message::is_confidential);
     let payment = [1; 32]; // The sender of every sample payment.
     for message in &public {
         assert!(!encode(message).windows(32).any(|it| it == payment), "{message:?}");
