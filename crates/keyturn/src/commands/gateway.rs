@@ -1,5 +1,6 @@
 //! `keyturn gateway`.
 
+use std::mem::ManuallyDrop;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use super::logs::Logs;
 use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
 use crate::output::Report;
 use crate::party::{Party, open_wallet};
-use crate::running::{block_on, stop_signal};
+use crate::running::stop_signal;
 use crate::source::Source;
 
 #[derive(Debug, clap::Args)]
@@ -84,7 +85,10 @@ impl Args {
             (None, Some(wallet)) => Secret::of_wallet(Wallet::open(wallet)?),
             (None, None) => return Err(failure(BAD_INPUT, "name the account by its wallet")),
         };
-        block_on(async {
+        // It runs until the exit. To shut it down would cancel tasks that others still await, and
+        // those would panic.
+        let runtime = ManuallyDrop::new(tokio::runtime::Runtime::new()?);
+        runtime.block_on(async {
             let client = Client::start(light.clone());
             let teller = self.from.teller(&source.roots, &client, holders);
             let teller = source.wait_for("the account", &light, teller).await?;
