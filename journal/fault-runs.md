@@ -166,3 +166,52 @@ Both such networks got stuck, one with gaps of up to 40 s, and broke rules on ti
 | 7 from the real release 0.3, then still raised to 6 | 75 | 33 (16 s), 34 (1.21 s), 68 (119 s), and 78 in 952 of 14,310 calls |
 
 In the first, the slow calls were mostly look-ups at the dated account's gateways, while blocks kept their pace. Their median rose to between 2 and 5 s, and the lasting account's stayed at a second or less. Whether spare cores cure that is not known.
+
+## The check of release 0.5
+
+No whole run had passed since the closed network came. The last one, with seed 24758, had shared a machine whose load was over 150, and its eight broken rules were put down to timing.
+These runs had ten cores to themselves, which they often filled, and their data in memory. **None passed.** Every whole one is listed.
+
+| Run | Build, seed | Network | Verdict |
+|---|---|---|---|
+| 0 | `b27529e9`, 19619 | All | Ended after 20 s, since the disk had 44 GB free and the check asked for 60 |
+| 1 | `b27529e9`, 19619 | 4 on hosts | 85 rules held. Rule 78 broke in 5 of 4,446 calls |
+| | | 7 from 0.4.1, closed | 82 held. Rule 51 broke, and rule 78 in 316 of 11,183 calls |
+| | | 16 on hosts | Ended unjudged after 21 minutes, in the first of five audits |
+| 2 | The same, with a stricter and quicker check | 4 on hosts | **Stuck: no copy of ten bodies was left.** Rules 13, 15, 62, 63 and 65 broke for the lack of them |
+| | | 7 from 0.4.1, closed | 83 held. Rule 51 broke, and rule 78 in 10 of 5,437 calls |
+| | | 16 on hosts | 85 held. Rule 78 broke in 102 of 8,937 calls |
+| 3 | The same, with the plan mended | 4 on hosts | 85 held. Rule 78 broke in 51 of 4,387 calls |
+| 4 | `b5b97620`, 8192 | 4 on hosts | 85 held. Rule 78 broke in 4 of 4,361 calls |
+| | | 7 from 0.4.1, closed | 83 held. Rule 77 broke once, and rule 78 in 147 of 7,663 calls |
+| | | 16 on hosts | 85 held. Rule 78 broke in 60 of 9,191 calls |
+
+The drivers of run 2 got their priority seven minutes in. Its backups, like those of the later runs, shared equal files. In run 1 that was done by hand.
+
+### What broke, and why
+
+| Seen | Cause | Whose | Now |
+|---|---|---|---|
+| After a power cut of all, one gateway answered no ISO 20022 message for 17 s (run 1) or 30 s (run 3), while it made plain payments | Some of its connections broke and one fell silent. A read then waited for the silent one, and never asked the others again. All messages share one read of the register or of the asset | Product | Both kinds of read ask broken links again. Run 4 had only the first half of that |
+| A gateway exited with 1 on SIGTERM (run 4) | Shutting its runtime down cancelled a task that another awaited, which then panicked | Product | The runtime runs until the exit. No test provokes that race |
+| Look-ups and old repeats at the dated account's gateways took over 5 s | They read its statement, which grows. With no `created` a look-up reads all of it, and its median rose from 0.1 to 3 s in 13 minutes. A replaced gateway reads all of it before it pays | Product | Open. An index would be a new design |
+| All gateways were slow for 25 s while two wiped nodes caught up | On loopback every link passes through the driver's one thread. It fell up to 2 s behind: 5 statuses in 2 s in place of 120, and timeouts of 5 s that fired after 6 | Check | A timed run's driver gets the processor first. That took the slow calls from 316 to 10. But in run 4 it still fell 2 s behind while it served two audits from its store, and the slow calls of that time cannot be told from the product's |
+| Ten bodies were lost | The plan changed an object of the store, and 30 s later wiped both nodes that keep all history. The other two had pruned, one on the word that the store keeps a second copy. In run 1 a look-up had met the object one second before | Check | In just that case, the node with the archive must first serve and mend those epochs |
+| A replaced holder got `not_permitted`, where rule 51 wants `missing_key` | A closed network refused it the read before the signing | Check | It reads with a present holder's pass, and must still get `missing_key` |
+| The largest network would have taken over an hour | Its four audits came in turn while the load made the chain longer, and one process decoded all bodies | Check | The audits run at once, and eight processes decode. The whole check takes 30 minutes |
+
+**Wrong guess.** The first fix for the silent connection was in the reads that ask nodes in turn, which had that flaw too. Run 3 led to the read that was really stuck, which asks all nodes at once.
+That a connection was silent is inferred: in run 1, every waiting request ended within 50 ms of a reset of the gateway's links.
+With one silent node and one that came back after a second, `account show` failed after 25 s before the second fix, and answered after 8 s with it.
+In run 4, seven payments at a lasting account's gateway took over 5 s just after two power cuts. That fits this cause, and was not traced.
+
+### Made as strict as it was
+
+| Gap | Now |
+|---|---|
+| A run that closed first skipped the forger, since a wiped node knows no reader and gave no metrics | Its own validator's pass reads them. Beside release 0.4.1 the forger runs that release and rises to version 6: this one would never have voted on its genesis |
+| Rule 78 counted a credit transfer's time only from its hold's end | Only the wait from the hold to its end is left out |
+| The upgrade went in waves, and no node went back | Nodes upgrade one by one. Each wave then goes back after a clean stop, is needed for a quorum, and upgrades again |
+
+**The laggard.** A validator that has missed its late-key window has no keys that count, so a closed network gives it only headers. Letting its old keys read would give a forger of them the ledger.
+It does get back in, through another validator's node. But `key replace` at its own node waited for 120 s and named no cause. It now stops after 10 s and says what to do.
