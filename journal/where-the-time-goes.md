@@ -502,3 +502,22 @@ All passed their audit and lost nothing. Only the singly signed row was run besi
 - **After a halt** the nodes first settle what they had accepted, and the chain has only 6,000 a second to spare for that and for what clients still try. Over a third of the payments are passed to peers that are full too, and decline them.
 - **400,000 a second in bulks hold with a wave down,** at a p99 of about 1.05 s. The miss is the two seconds in which the wave is killed.
 - **A wave's median meets its target or misses it by at most 0.3 s, and its last often misses.** Single validators took over 20 s in three of the six waves through gateways and in bulks. Each of the seven that missed its target was on a host that withheld 1.0 to 1.9 of its four cores meanwhile.
+
+### What they showed with 500 validators
+
+The run is the one [above](#what-they-showed-with-500-validators), with the same seed, and the new build is b5b97620. One set of machines made the four runs in this order. We added the second pair because the first showed 0.4.1 ahead.
+All passed their audit and lost nothing.
+
+| | The new build | 0.4.1 | The new build | 0.4.1 |
+|---|---|---|---|---|
+| The median; the p99, ms | 731; 2,882 | 705; 1,537 | 709; 1,895 | 703; 2,471 |
+| The worst ten seconds (the target is 2,500) | **3,535** | 1,794 | 2,381 | **3,175** |
+| The p99 while the wave is down; while it returns | 1,314; 3,346 | 1,340; 1,709 | 1,304; 2,257 | 1,257; 2,996 |
+| The wave votes again, s: half; the last | 9.6; 15.0 | 14.5; 31.0 | 7.5; 25.2 | 17.4; 32.3 |
+| While it returns: has its batches; has the certificate, at the median, ms after due | 307; 817 | 90; 362 | 101; 393 | 71; 350 |
+| Blocks a second then | 1.07 | 1.76 | 1.76 | 1.60 |
+| Computing in the node; outside it; withheld; idle | 19%; 49%; 10%; 21% | 18%; 46%; 6%; 29% | 17%; 47%; 8%; 27% | 18%; 46%; 6%; 29% |
+| Bytes received for each byte of a payment | 8.4 | 6.3 | 8.9 | 6.3 |
+
+**No gain in the wait is shown here, and the target is met in one run of two.** The earlier 20.8 s, and 0.4.1's 31.6 s, did not recur with either build, so these runs do not show that our changes removed them.
+The loss itself costs little. The worst seconds are those of the return, when 145 validators open links to 499 peers each, and half of every machine goes to the kernel and the tunnels. The wave is back in about half of 0.4.1's time, and a validator receives a third more bytes.
