@@ -51,7 +51,7 @@ The ledger's figures are ns a payment, for blocks of 100,000 in bulks of 256 amo
 | The background reading takes large bodies around the system's cache | Not timed. On 150 machines with lattice payments it had taken 2 to 4% of a lone core, and up to a fifth of a core at 18,000 a second, mostly in the kernel | |
 
 The interleaved hashes are for the EPYCs of the 150 machines, of which many lack AVX-512. There `sha2` was the largest function of the executor, its workers and, with credit transfers, the verifier.
-The library's makers give 2.1 times for long messages on those, and 1.4 for a tree's nodes. **We had no such processor to try.** If `bench ledger` shows no gain on one, take the library out.
+The library's makers give 2.1 times for long messages on those, and 1.4 for a tree's nodes. We had no such processor to try then. On one, [the ledger gained too little, and the library is gone](measuring-0.5.md#the-library-of-interleaved-hashes).
 
 ## The bytes
 
