@@ -146,6 +146,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [national-run](national-run.md) | Lattice payments at a nation's rate on 150 machines, and 500 validators |
 | [figures-of-0.4](figures-of-0.4.md) | Every run that was made for releases 0.4.0 and 0.4.1, beside 0.3 where that was measured |
 | [measuring-0.4](measuring-0.4.md) | The cost of the clearing ledger, a large state, quick blocks, halts, and why acceptances missed their blocks |
+| [promises-of-0.5](promises-of-0.5.md) | Each promise of release 0.5 against a record of banks under faults, and three wrong answers that it found |
 | [measuring-0.5](measuring-0.5.md) | Release 0.5 beside 0.4.1 on one machine: a payment's cost, the gateway, a full window, 100 million accounts, and a library that gained too little |
 | [where-the-time-goes](where-the-time-goes.md) | The main job and the national run at full size, beside their limits |
 | [timeline](timeline.md), [whole-machine](whole-machine.md) | Where a block's time goes, and a machine's |
