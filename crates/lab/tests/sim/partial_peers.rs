@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use keyturn_chain::Height;
-use keyturn_lab::sim::{Effect, Kind, Rule, Setup, Simulation};
+use keyturn_crypto::Suite;
+use keyturn_lab::sim::{Effect, Kind, Rule, Schemes, Setup, Simulation};
 use keyturn_protocol::{Consensus, Message, Standing};
 use keyturn_storage::ChainReader;
 
@@ -139,4 +140,35 @@ fn old_bodies_come_from_a_guest_whose_first_word_was_lost() {
     (0..4).for_each(|node| network.chain_of(node).remove_bodies(Height(2)..Height(3)));
     let took = network.wait_for(|network| network.chain_of(3).stock().signed.contains(&2));
     assert!(took < seconds(30), "{took:?}");
+}
+
+/// In seed 218407 liars keep up such a backlog, and five nodes never have all signatures at one time.
+#[test]
+#[should_panic(expected = "the signatures took")]
+fn known_limit_a_validator_in_a_lasting_backlog_soon_gets_the_signatures_that_it_left_out() {
+    let mut network = running_with(1, Setup { schemes: Schemes::FullSize, ..Setup::new(4) });
+    let rekey = network.rekey_to(Suite::LATTICE, 0, 0);
+    network.wait_for(|network| network.outcome_of(rekey).is_some());
+    network.run_until(network.height() + 3);
+    network.impose(Rule::new(ALL, ALL, Effect::Lag(Duration::from_millis(700))));
+    // Node 3 gets no batch of lane 0, so it takes the blocks that have one by sync.
+    let cut = network.impose(Rule::lose(ALL, 3).only(|message| {
+        matches!(message, Message::Consensus(Consensus::Batch(batch)) if batch.lane().0 == 0)
+    }));
+    network.set_load(100);
+    network.wait_for(|network| network.status(3).backlogged);
+    let gaps = |it: &Simulation| {
+        let stock = it.chain_of(3).stock();
+        stock.bodies.iter().flat_map(|run| stock.signed.gaps(run)).next()
+    };
+    for _ in 0..60 {
+        if gaps(&network).is_none() {
+            network.pay_from(0, 0);
+            network.run_for(seconds(1));
+        }
+    }
+    let first = gaps(&network).expect("it leaves out no signatures").start;
+    network.lift(cut);
+    let took = network.wait_for(|it| it.chain_of(3).stock().signed.contains(&first));
+    assert!(took < seconds(30), "the signatures took {took:?}");
 }
