@@ -90,6 +90,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A transaction got RJCT, and an older gateway then paid it](rejection-by-a-short-bic-was-not-final.md)
 - [`restore` failed for lost genesis accounts, though the node could pay](restore-failed-though-the-node-could-pay.md)
 - [`restore` misjudged a failing store, and its bodies were pruned too soon](restore-misjudged-a-failing-store.md)
+- [A handover can seat a validator's former process](handover-seats-a-former-process.md)
 - [Signatures wait out a backlog](signatures-wait-out-a-backlog.md)
 - [A guest that alone held old bodies was never asked for them](guest-was-never-asked-for-bodies.md)
 - [The resend of a paid transaction gets 503 in a halt](resend-gets-no-status-in-a-halt.md)

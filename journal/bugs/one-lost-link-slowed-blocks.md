@@ -48,3 +48,6 @@ With equal weights the median fell from 9.9 to 4.9 s.
 ## Still open
 
 An end learns of a block two round trips late, so the third validator can time out before that end has skipped its round. `known_limit_one_failed_link_in_a_bare_quorum_costs_no_timeout` counts 24 timeouts a minute, where it counted 35.
+
+Seed 206370 still fails the pace. The third validator and one end have wrong clocks, though they weigh under a third. The other end prepares none of that validator's blocks in a fast round, so heights take seven rounds.
+`known_limit_blocks_keep_their_pace_far_apart_with_a_lost_link_and_two_wrong_clocks` takes 33 s for four blocks.

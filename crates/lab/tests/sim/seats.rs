@@ -440,6 +440,25 @@ fn a_wiped_validator_votes_after_a_rotation_that_its_new_acceptance_has_missed()
     network.wait_until_voting(3);
 }
 
+/// The same while the quorum needs that validator, as in seed 205507.
+#[test]
+#[should_panic(expected = "held back")]
+fn known_limit_a_needed_validator_votes_after_a_rotation_that_its_new_acceptance_has_missed() {
+    let mut network = about_to_go_hybrid(1);
+    network.run_until(ACTIVATION);
+    network.register_keys(3, Scheme::ED25519);
+    network.wait_for(|it| it.governance().candidate.is_some_and(|it| it.accepted.len() == 4));
+    network.wipe(3);
+    network.start(3);
+    network.wait_for(|it| it.holds_seat(3));
+    let no_notices = network.impose(without_notices_of(3));
+    network.run_until(ACTIVATION + 19);
+    network.kill(2);
+    network.lift(no_notices);
+    network.run_for(seconds(20));
+    assert!(network.status(3).standing != Standing::HeldBack, "it is held back");
+}
+
 #[test]
 fn one_resume_outlasts_a_handover_that_replaces_all_keys() {
     let mut network = seated(1);

@@ -179,6 +179,25 @@ fn blocks_keep_their_pace_with_a_lost_link_beside_two_wrong_clocks() {
     }
 }
 
+/// The story of seed 206370. The wrong clocks weigh under a third, and one is the only leader's.
+#[test]
+#[should_panic(expected = "four blocks took")]
+fn known_limit_blocks_keep_their_pace_far_apart_with_a_lost_link_and_two_wrong_clocks() {
+    let latency = Duration::from_millis(120);
+    let setup = keyturn_lab::sim::Setup { weights: vec![3, 1, 7, 4], latency, ..crate::setup(4) };
+    let mut network = crate::running_with(1, setup);
+    network.set_wall_clocks(0, -DAY_MS);
+    network.set_wall_clocks(1, -2 * DAY_MS);
+    network.kill(3);
+    network.impose(Rule::new(1, 2, Effect::Sever).both_ways());
+    network.run_for(seconds(100));
+    for _ in 0..15 {
+        let due = network.height() + 4;
+        let took = network.wait_for(|network| network.height() >= due);
+        assert!(took < seconds(30), "four blocks took {took:?}");
+    }
+}
+
 /// The voter drops prepares that come before it has entered their round.
 #[test]
 fn a_voter_in_doubt_that_misses_the_first_prepares_of_its_leader_gets_them_again() {
