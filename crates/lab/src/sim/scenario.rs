@@ -180,7 +180,7 @@ impl Simulation {
         self.clients.key_percent = self.rng.one_of([0, 2, 10]);
         self.clients.bulk_percent = self.rng.one_of([0, 20, 60]);
         self.start(self.everyone());
-        match self.storm().and_then(|()| self.calm()) {
+        match self.storm().and_then(|()| self.calm()).and_then(|()| self.learn_from_disks()) {
             Ok(()) => self.verify(Group::ALL).and_then(|()| self.draw_aftershock()),
             Err(violation @ Finding::Violation(..)) => Err(violation),
             // No promise can be broken yet, so every disk that holds a block must pass too.
