@@ -6,7 +6,7 @@
 |---|---|---|
 | A node's time for a payment: 0.85, 0.75 and 0.6 of 0.4.1's | 0.95, 0.96 and 0.91 | **Missed** |
 | 2.1 bytes to disk for a byte of body | 2.01 for lattice payments, and 2.5 to 2.6 for the others | **Missed** for those |
-| A gateway on two cores takes 10,000 a second, with plain references | Its p99 was at most 19 ms above `load`'s | Met, but for two runs on a starved host |
+| A gateway on two cores takes 10,000 a second, with plain references | Its p99 was at most 27 ms above `load`'s | Met, but for two runs on a starved host |
 | The same with every other kind | 62 to 83% are paid with `BIC/` references, and without a UETR | **Missed** |
 | 10,000 followers within a second | 17 to 22 ms | Met |
 | An old chain: a wiped validator in 30 s, a new node in 60 | 1.9 and 16 s at worst | Met with all the handovers and a hundredth of the blocks |
@@ -17,15 +17,16 @@
 
 ## The method
 
-There were three series. Each had a fresh virtual machine with 32 cores of an EPYC without AVX-512, which ran nothing else. Release 0.4.1 (4fdc2947) and the new build ran in turn, three times each, both built as shipped.
+There were four series. Each had a fresh virtual machine with 32 cores of an EPYC without AVX-512, which ran nothing else. Release 0.4.1 (4fdc2947) and the new build ran in turn, three times each, both built as shipped.
 Every run drew new seeds, and the lab's accounts follow a Zipf law. A cell lists all three runs in order. Two to four rows ran at once, each on cores of its own.
-The host had other tenants. This is how long all cores together waited for it, in runs of 100 to 260 s:
+The host had other tenants. This is how long all cores together waited for it, in runs of 30 to 260 s:
 
 | Series | The new build | In 0.4.1's turns, s | In the new build's |
 |---|---|---|---|
 | 1 | 1f3eb5e2 | 1; 1; 0 | 39; 40; 1 |
 | 2 | 81f6bcfd | 27; 122; 195 | 30; 114; 172 |
 | 3 | 9672c790 | 47; 0; 129 | 6; 248; 100 |
+| 4 | 9864964f | 1; 1; 2 | 0; 0; 0 |
 
 ## A payment's cost
 
@@ -78,7 +79,15 @@ That does not pay for a young library under the state root. d6699018 added it, a
 | The gateway's µs a payment | 82; 95; 80 | **94; 107; 97** |
 | Its peak, MB | 286; 327; 292 | 211; 200; 214 |
 
-**A payment costs the gateway about a fifth more.** The ranges just meet, and only the new build had `bench-names.py` running on other cores for the whole time. We did not look for the cause.
+That looked like a fifth more time for a payment. But only the new build had `bench-names.py` running on other cores, so series 4 gave both the same neighbours, on loopback for 12 s.
+
+| | 0.4.1 | Now |
+|---|---|---|
+| HTTP/2: the gateway's µs; the callers' p99 above `load`'s, ms | 85, 90, 89; 16 to 24 | 94, 94, 91; 20 to 26 |
+| `--http1`: the same | 84, 87, 91; 22 to 40 | 91, 92, 88; 27 |
+| `--holds --rate 5000`: the p99 until the acceptance, ms | 1,199; 1,213; 1,232 | 1,076; 1,063; 1,065 |
+
+**So a payment costs the gateway 4 to 6% more.** We did not look for the cause.
 
 `scripts/bench-names.py --seconds 8` ran with the gateway held to two cores by `taskset`, a lasting account, HTTP/1.1 and one transaction in each message. It cannot drive release 0.4.1.
 
@@ -169,4 +178,4 @@ The slowest message of 10,000 took 5.9 s, and every transfer settled. With `orde
 
 ## Not measured
 
-The lab's gateway over HTTP/1.1, with holds or with a dated account; a full window on version 6, or over a link with a limit; the whole old chain; and the return beside a thin line, whose [figure](../docs/performance.md#overloads-and-faults) is of a development build.
+A gateway with a dated account, or with 10,000 holds a second; a full window on version 6, or over a link with a limit; the whole old chain; and the return beside a thin line, whose [figure](../docs/performance.md#overloads-and-faults) is of a development build.
