@@ -91,3 +91,19 @@ It holds each answer against that. Each rule can fail: it caught all of 68 chang
 
 The third answer showed only because two requests happened to have the same millisecond as `created`. The recorder has since sent that on purpose.
 The fix of the first has a price: no node can prove that a payment was never made, so a return that names none is never refused for good. The recorder gives such a return up, and the judge checks that it names no hold.
+
+## The simulator, the model and the planted bugs
+
+Seeds 200,000 to 219,999 ran on b5b97620, whose nodes are the release's. **Six of them failed.** Three were faults of the judge, which now passes them. The other three break P5, lose nothing, and are [known issues](../docs/known-issues.md).
+
+| Seed | It reported | Cause |
+|---|---|---|
+| 200198 | P4: a decline by the wrong keys | The judge did not know that a postponed proposal replaces keys too |
+| 206282 | P1: a block that the judge did not know | The last audit fell between a disk's sync and the news of it |
+| 214317 | P4: ready with no log of references | The judge looked at the log a moment after the report |
+| 205507 | P5: a needed validator is held back | [A handover can seat a former process](bugs/handover-seats-a-former-process.md) |
+| 206370 | P5: slow blocks | [A lost link beside two wrong clocks](bugs/one-lost-link-slowed-blocks.md#still-open) |
+| 218407 | P5: nodes still lack bodies | [Signatures wait out a backlog](bugs/signatures-wait-out-a-backlog.md) |
+
+The full model check passed on b2710ce3. Of the 152 planted bugs, seven were at first not caught, since their patch no longer built or their test no longer met them. All are caught now.
+The model does not catch `never-echoes`, as its patch had claimed, so a story does. The model holds without that voting rule.
