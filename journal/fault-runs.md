@@ -170,7 +170,7 @@ In the first, the slow calls were mostly look-ups at the dated account's gateway
 ## The check of release 0.5
 
 No whole run had passed since the closed network came. The last one, with seed 24758, had shared a machine whose load was over 150, and its eight broken rules were put down to timing.
-These runs had ten cores to themselves, which they often filled, and their data in memory. **None passed.** Every whole one is listed.
+These runs had ten cores to themselves, which they often filled, and their data in memory. **None passed as a whole.** Every one of full length is listed.
 
 | Run | Build, seed | Network | Verdict |
 |---|---|---|---|
@@ -185,6 +185,9 @@ These runs had ten cores to themselves, which they often filled, and their data 
 | 4 | `b5b97620`, 8192 | 4 on hosts | 85 held. Rule 78 broke in 4 of 4,361 calls |
 | | | 7 from 0.4.1, closed | 83 held. Rule 77 broke once, and rule 78 in 147 of 7,663 calls |
 | | | 16 on hosts | 85 held. Rule 78 broke in 60 of 9,191 calls |
+| 5 | `b2710ce3`, 6586 | 4 on hosts | **Passed,** with all 86 rules |
+| | | 7 from 0.4.1, closed | 83 held. Rule 57 broke for 2 of 37,892 payments, and rule 78 in 20 of 7,952 calls |
+| | | 16 on hosts | 85 held. Rule 78 broke in 20 of 7,925 calls |
 
 The drivers of run 2 got their priority seven minutes in. Its backups, like those of the later runs, shared equal files. In run 1 that was done by hand.
 
@@ -193,9 +196,10 @@ The drivers of run 2 got their priority seven minutes in. Its backups, like thos
 | Seen | Cause | Whose | Now |
 |---|---|---|---|
 | After a power cut of all, one gateway answered no ISO 20022 message for 17 s (run 1) or 30 s (run 3), while it made plain payments | Some of its connections broke and one fell silent. A read then waited for the silent one, and never asked the others again. All messages share one read of the register or of the asset | Product | Both kinds of read ask broken links again. Run 4 had only the first half of that |
+| Two payments waited 17 blocks, where rule 57 allows 12 (run 5) | Not traced. Both were sent to one upgraded node as a partition of 8 s ended, while three nodes ran release 0.4.1. One of those was killed 1.6 s later | Unknown | Open |
 | A gateway exited with 1 on SIGTERM (run 4) | Shutting its runtime down cancelled a task that another awaited, which then panicked | Product | The runtime runs until the exit. No test provokes that race |
 | Look-ups and old repeats at the dated account's gateways took over 5 s | They read its statement, which grows. With no `created` a look-up reads all of it, and its median rose from 0.1 to 3 s in 13 minutes. A replaced gateway reads all of it before it pays | Product | Open. An index would be a new design |
-| All gateways were slow for 25 s while two wiped nodes caught up | On loopback every link passes through the driver's one thread. It fell up to 2 s behind: 5 statuses in 2 s in place of 120, and timeouts of 5 s that fired after 6 | Check | A timed run's driver gets the processor first. That took the slow calls from 316 to 10. But in run 4 it still fell 2 s behind while it served two audits from its store, and the slow calls of that time cannot be told from the product's |
+| All gateways were slow for 25 s while two wiped nodes caught up | On loopback every link passes through the driver's one thread. It fell up to 2 s behind: 5 statuses in 2 s in place of 120, and timeouts of 5 s that fired after 6 | Check | A timed run's driver gets the processor first. That took the slow calls from 316 to 10. But in run 4 it still fell 2 s behind while it served two audits from its store, and the slow calls of that time cannot be told from the product's. In run 5 it was 1.3 s behind during some of the upgrade's slow calls |
 | Ten bodies were lost | The plan changed an object of the store, and 30 s later wiped both nodes that keep all history. The other two had pruned, one on the word that the store keeps a second copy. In run 1 a look-up had met the object one second before | Check | In just that case, the node with the archive must first serve and mend those epochs |
 | A replaced holder got `not_permitted`, where rule 51 wants `missing_key` | A closed network refused it the read before the signing | Check | It reads with a present holder's pass, and must still get `missing_key` |
 | The largest network would have taken over an hour | Its four audits came in turn while the load made the chain longer, and one process decoded all bodies | Check | The audits run at once, and eight processes decode. The whole check takes 30 minutes |
