@@ -29,6 +29,7 @@ mod past;
 mod pay;
 mod payer;
 mod pool;
+mod received;
 mod record;
 mod reference;
 mod routes;
@@ -38,7 +39,7 @@ mod wallet;
 pub use error::{Error, Result};
 pub use fate::{Absence, Dating, Fate};
 pub use http::{Frames, Node, NodeName};
-pub use keyturn_names::ReferenceText;
+pub use keyturn_names::{Names, Rank, ReferenceText};
 pub use light::{
     Commits, Cursor, Following, HoldState, Incoming, Light, Notice, Options, Standing, Statement,
     Survey,

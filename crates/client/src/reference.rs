@@ -4,9 +4,14 @@ use itertools::Itertools;
 use keyturn_chain::{Height, Reference};
 use keyturn_crypto::ProtocolVersion;
 
-use crate::{Light, ReferenceText};
+use crate::{Light, Names, ReferenceText};
 
 impl Light {
+    /// The names of the payment `text` on this network.
+    pub fn names<'a>(&self, text: &'a ReferenceText) -> Names<'a> {
+        Names::of(text, self.genesis().version)
+    }
+
     /// Whether the Python client of release 0.1 can have paid here. It knows no protocol version above 2.
     pub fn may_have_columns(&self) -> bool {
         self.genesis().version < ProtocolVersion::V3

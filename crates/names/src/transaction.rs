@@ -1,7 +1,7 @@
 //! The name of a transaction with no UETR: its debtor agent, a slash and its `TxId`.
 
 use itertools::Itertools;
-use keyturn_chain::{Action, Amount, Memo, Order, Reference};
+use keyturn_chain::{Action, Amount, Annex, Entry, Memo, Order, Reference};
 use keyturn_crypto::ProtocolVersion;
 
 use crate::text::quoted;
@@ -115,10 +115,20 @@ impl<'a> TransactionName<'a> {
 /// Whether a gateway has made `order` for a transaction, on a network that began with `first_version`. Its
 /// memo then has a currency, its amount as a decimal, an agent and a mark. Up to version 5 there was no mark.
 pub fn is_of_transaction(order: &Order, first_version: ProtocolVersion) -> bool {
-    let (amount, memo) = match &order.action {
-        Action::Pay { amount, .. } => (*amount, &order.details.memo),
-        action => return matches!(action, Action::Message(_)),
-    };
+    match &order.action {
+        Action::Pay { amount, .. } => pays_transaction(&order.details.memo, *amount, first_version),
+        action => matches!(action, Action::Message(_)),
+    }
+}
+
+/// As [`is_of_transaction`], for the payer's or the receiver's entry of that order. The entry of a credit
+/// transfer's end does not show it.
+pub fn is_entry_of_transaction(entry: &Entry, first_version: ProtocolVersion) -> bool {
+    matches!(entry.annex.as_deref(), Some(Annex::Message(_)))
+        || pays_transaction(&entry.details.memo, entry.amount, first_version)
+}
+
+fn pays_transaction(memo: &Memo, amount: Amount, first_version: ProtocolVersion) -> bool {
     match agent_and_mark(memo, amount) {
         Some((agent, None)) => first_version <= ProtocolVersion::V5 || has_shape_of_bic(agent),
         _ => has_mark(memo, amount),
