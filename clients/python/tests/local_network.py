@@ -29,6 +29,7 @@ class LocalNetwork(Localnet):
         version: int | None = None,
         window_blocks: int = 200,
         release: bool = False,
+        closed: bool = False,
     ) -> None:
         is_old = release or (version or OLDEST_LIVE) < OLDEST_LIVE
         if is_old and not RELEASE:
@@ -41,6 +42,7 @@ class LocalNetwork(Localnet):
             "--epoch-blocks=20",
             f"--window-blocks={window_blocks}",
             *([f"--protocol-version={version}"] if version else []),
+            *(["--closed"] if closed else []),
             *options,
         )
         self.genesis = Genesis.load(directory / "net/genesis.json")
@@ -53,6 +55,13 @@ class LocalNetwork(Localnet):
 
     def client(self, **options) -> Client:
         return Client(self.genesis, self.urls, **{"timeout_s": 300} | options)
+
+    def observer(self, **options) -> Client:
+        """The test's own client, which reads everything. No wallet under test may use it."""
+        client = self.client(**{"remember": False} | options)
+        if (reader := self.directory / "net/reader").exists():
+            client.speak_for(reader)
+        return client
 
     def transfer(self, wallet: Wallet, reference: str | bytes) -> dict:
         """Has the command line pay 1 to `test:1`."""
@@ -85,7 +94,9 @@ class Meddler(httpx.HTTPTransport):
         if request.url.path.endswith(("/statement", "/evidence")):
             request.headers["Accept"] = "application/json"
         response = super().handle_request(request)
-        if request.url.path == "/readyz" or "octet-stream" in request.headers["Accept"]:
+        is_about_tokens = request.url.path == "/v1/tokens" or response.status_code == 401
+        is_json = request.url.path != "/readyz" and "octet-stream" not in request.headers["Accept"]
+        if is_about_tokens or not is_json:
             return response
         return httpx.Response(200, json=self.meddle(request, json.loads(response.read())))
 

@@ -3,22 +3,19 @@
 use std::fs;
 
 use keyturn::commands::block_on;
-use keyturn::localnet::{Init, Localnet, free_ports};
+use keyturn::localnet::{Localnet, free_ports};
 use keyturn_client::Node;
 use keyturn_node::{Config, Home};
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::closure::{Why, closed, open};
 use crate::docs::run_page;
 use crate::history::{new_home, start_home};
 use crate::operators::{Traffic, activation, api, confirming, homes, pass};
 use crate::signer::{Signer, move_key, operating, succeed, twins};
-use crate::support::{Sandbox, at_version, height, quick, reason, status, until, wait_blocks};
+use crate::support::{Sandbox, height, quick, reason, status, until, wait_blocks};
 use crate::wallets::shell;
-
-fn closed(validators: usize) -> Init {
-    Init { closed: true, ..quick(validators) }
-}
 
 fn peers(net: &Localnet) -> Vec<String> {
     net.network.validators.iter().map(|it| it.p2p.clone()).collect()
@@ -67,7 +64,7 @@ fn the_guide_to_closed_networks_runs_as_written() {
 #[test]
 fn a_closed_network_goes_through_both_migrations_and_waves_and_lets_all_its_own_back_in() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&closed(4));
+    let net = sandbox.network(&closed(quick(4)));
     let traffic = Traffic::start(&net);
     let votes = |index| until("it votes", || reason(&net, index).is_none());
     let wave = |wipes: usize| {
@@ -125,7 +122,7 @@ fn a_closed_network_goes_through_both_migrations_and_waves_and_lets_all_its_own_
 #[test]
 fn a_laggard_past_its_window_is_told_to_ask_another_node_and_so_gets_back_in() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&closed(4));
+    let net = sandbox.network(&closed(quick(4)));
     sandbox.ok(&format!("key register {} --scheme ml-dsa-65", homes(0..3)));
     let id = pass(&sandbox, 0..3, "--suite hybrid --min-ready 0.67 --late-key-epochs 1");
     activation(&sandbox, &net, &id);
@@ -154,7 +151,7 @@ fn a_laggard_past_its_window_is_told_to_ask_another_node_and_so_gets_back_in() {
 #[test]
 fn closing_a_loaded_network_shuts_out_its_followers_until_they_are_let_in() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&at_version(7, quick(4)));
+    let net = sandbox.network(&open(Why::ClosesLater, quick(4)));
     let traffic = Traffic::start(&net);
     sandbox.ok("reader new regulator");
     let [(_, stranger), (_, reader)] = ["stranger", "follower"].map(|name| {
@@ -188,7 +185,7 @@ fn closing_a_loaded_network_shuts_out_its_followers_until_they_are_let_in() {
 #[test]
 fn a_standby_and_a_node_whose_signer_is_down_go_on_reading() {
     let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
-    let net = sandbox.stopped_network(&closed(4));
+    let net = sandbox.stopped_network(&closed(quick(4)));
     let signer = Signer::init(&sandbox, port);
     move_key(&sandbox);
     let [active, standby] = twins(&sandbox, &net, port);
@@ -219,7 +216,7 @@ fn a_standby_and_a_node_whose_signer_is_down_go_on_reading() {
 #[test]
 fn each_party_does_its_own_business_with_no_pass_but_its_own() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&closed(1));
+    let net = sandbox.network(&closed(quick(1)));
     enact(&sandbox, &net, "--asset EUR --decimals 2 --issuer test:0");
     for bank in ["alder", "birch", "cedar"] {
         sandbox.ok(&format!("account new {bank}"));
@@ -292,7 +289,7 @@ fn each_party_does_its_own_business_with_no_pass_but_its_own() {
 #[ignore = "needs openssl"]
 fn a_node_serves_tls_itself_and_takes_passes_for_its_certificates_names() {
     let sandbox = Sandbox::new();
-    let net = sandbox.stopped_network(&closed(1));
+    let net = sandbox.stopped_network(&closed(quick(1)));
     shell(
         &sandbox,
         "cd net/node0; openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes \

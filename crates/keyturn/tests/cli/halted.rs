@@ -14,6 +14,7 @@ fn a_follower_that_was_started_in_a_halt_can_be_exported_and_audited() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));
     new_home(&sandbox, "keeper", &[net.network.validators[0].p2p.clone()], "");
+    sandbox.let_follow("keeper");
     let (home, node) = start_home(&sandbox, &net, "keeper");
     until("it has blocks", || status(&node).is_some_and(|it| it.caught_up && it.height.0 > 25));
     net.down().unwrap();

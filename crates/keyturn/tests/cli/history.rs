@@ -57,6 +57,7 @@ fn a_node_that_meets_a_longer_branch_of_its_committee_stops_and_keeps_the_proofs
 pub fn follower(sandbox: &Sandbox, net: &Localnet, name: &str, options: &str) -> (Home, Node) {
     let peers: Vec<_> = net.network.validators.iter().map(|each| each.p2p.clone()).collect();
     new_home(sandbox, name, &peers, options);
+    sandbox.let_follow(name);
     start_home(sandbox, net, name)
 }
 

@@ -28,6 +28,7 @@ fn a_follower_of_one_restored_validator_is_caught_up_only_once_that_votes() {
 
     net.start(&[1]).unwrap();
     new_home(&sandbox, "follower", &[net.network.validators[1].p2p.clone()], "");
+    sandbox.let_follow("follower");
     let (_, follower) = start_home(&sandbox, &net, "follower");
     for _ in 0..40 {
         assert!(!status(&follower).unwrap().caught_up);

@@ -9,6 +9,7 @@ use keyturn::localnet::Localnet;
 use keyturn::operator::Descriptor;
 use serde_json::Value;
 
+use crate::closure::observed;
 use crate::support::{DEADLINE, Sandbox, ask, until};
 
 /// The `--home` options of these validators.
@@ -20,9 +21,9 @@ pub fn api(net: &Localnet, index: usize) -> &str {
     &net.network.validators[index].api
 }
 
-/// A node's JSON answer, or null if it gives none.
+/// A node's JSON answer to the test's own observer, or null if it gives none.
 pub fn get(net: &Localnet, index: usize, path: &str) -> Value {
-    ask(async { Ok(net.node(index)?.get(path, &()).await?) }).unwrap_or_default()
+    ask(async { Ok(observed(net, index).get(path, &()).await?) }).unwrap_or_default()
 }
 
 /// The `--keys` that confirms the descriptor in `file`.

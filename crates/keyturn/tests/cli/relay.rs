@@ -1,8 +1,9 @@
 //! A node that misbehaves: it stands in front of a real one, and spoils chosen answers.
 
 use std::convert::Infallible;
+use std::net::Ipv4Addr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 
 use axum::body::{Body, Bytes};
 use axum::extract::Request;
@@ -14,6 +15,7 @@ use keyturn_api::{ErrorBody, ErrorCode};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
 /// The routes from which a wallet learns of earlier payments.
@@ -105,7 +107,7 @@ impl Relay {
             .enable_all()
             .build()
             .unwrap();
-        let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let listener = runtime.block_on(listen_beside(upstream));
         let (url, paths) =
             (format!("http://{}", listener.local_addr().unwrap()), Arc::<Mutex<Vec<_>>>::default());
         let http = reqwest::Client::builder()
@@ -148,7 +150,14 @@ impl Relay {
                 fault => Some(fault),
             };
             let answer = relay(onward, fault.filter(|_| is_of(route, &path))).await;
-            answer.unwrap_or_else(|_| StatusCode::BAD_GATEWAY.into_response())
+            let answer = answer.unwrap_or_else(|_| StatusCode::BAD_GATEWAY.into_response());
+            // The client asks again with a token. That is one request, which must not miss its fault.
+            if answer.status() == StatusCode::UNAUTHORIZED {
+                let mut seen = seen.lock();
+                let place = seen.iter().rposition(|it| *it == path).unwrap();
+                seen.remove(place);
+            }
+            answer
         };
         runtime.spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
         Self { url, paths, _runtime: runtime }
@@ -158,6 +167,15 @@ impl Relay {
     pub fn requests(&self, route: &str) -> Vec<String> {
         self.paths.lock().iter().filter(|path| is_of(route, path)).cloned().collect()
     }
+}
+
+/// A pass names the relay's URL, and a node takes any loopback address with its own port for itself. So
+/// the relay listens on that port at another such address, and no node needs a restart to list it.
+async fn listen_beside(upstream: &str) -> TcpListener {
+    static HOSTS: AtomicU32 = AtomicU32::new(Ipv4Addr::LOCALHOST.to_bits() + 1);
+    let port = reqwest::Url::parse(upstream).unwrap().port().unwrap();
+    let host = Ipv4Addr::from_bits(HOSTS.fetch_add(1, Ordering::Relaxed));
+    TcpListener::bind((host, port)).await.unwrap()
 }
 
 /// Whether `path` holds one of the parts of `route` between bars. A `$` stands for its end.
@@ -201,7 +219,11 @@ async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest
             Body::from_stream(start.chain(stream::pending())).into_response()
         }
         Some(Fault::Mute) => {
-            onward.send().await?.bytes().await?;
+            let answer = onward.send().await?;
+            let (status, bytes) = (answer.status(), answer.bytes().await?);
+            if status == StatusCode::UNAUTHORIZED {
+                return Ok((status, bytes).into_response());
+            }
             std::future::pending().await
         }
         Some(Fault::Lose) => {

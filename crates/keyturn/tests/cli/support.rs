@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use keyturn::commands::block_on;
 use keyturn::localnet::{Init, Localnet, Process};
 use keyturn_api::Status;
-use keyturn_client::{Light, Node, Options};
+use keyturn_client::{Light, Node, Options, Passes};
 use keyturn_crypto::ProtocolVersion;
 use keyturn_node::Home;
 use keyturn_store::SigningRecord;
@@ -20,6 +20,9 @@ use crate::programs::stopped_network;
 pub use crate::programs::{BINARY, DEADLINE};
 use crate::release::{RELEASE_FOLDER, release};
 use crate::scratch::Scratch;
+
+/// These read all accounts, so no bank or wallet runs them on a closed network.
+const AUDITORS_COMMANDS: [&str; 3] = ["audit ", "export ", "account supply"];
 
 /// A temporary directory. Every node whose home is inside is killed when it is dropped.
 pub struct Sandbox {
@@ -110,10 +113,14 @@ impl Sandbox {
         command
     }
 
-    /// A client of `net` that remembers nothing between runs.
+    /// A client of `net` that remembers nothing between runs. It has the rights of the wallets that use it.
     pub fn light(&self, net: &Localnet) -> Light {
+        self.light_with(net, Passes::default())
+    }
+
+    pub fn light_with(&self, net: &Localnet, passes: Passes) -> Light {
         let genesis = keyturn_files::files::read_genesis(&self.path("net/genesis.json")).unwrap();
-        let options = Options { anchors: None, ..Options::default() };
+        let options = Options { anchors: None, passes, ..Options::default() };
         Light::with_options(genesis, None, &net.network.apis(), options).unwrap()
     }
 
@@ -129,10 +136,14 @@ impl Sandbox {
         let _ = fs::remove_dir_all(self.path("state-home"));
     }
 
-    /// `keyturn --json` with `words`, which are split at spaces.
+    /// `keyturn --json` with `words`, which are split at spaces. An auditor's command runs as the
+    /// network's reader, unless it has an `--as`.
     pub fn keyturn(&self, words: &str) -> Command {
         let mut command = self.command(self.program());
         command.env("KEYTURN_NETWORK", "net/network.json").args(words.split_whitespace());
+        if AUDITORS_COMMANDS.iter().any(|it| words.starts_with(it)) && !words.contains("--as ") {
+            command.args(self.as_reader().split_whitespace());
+        }
         command.arg("--json");
         command
     }

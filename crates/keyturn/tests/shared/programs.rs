@@ -7,6 +7,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use keyturn::localnet::{Init, Killed, Localnet};
+use keyturn_crypto::ProtocolVersion;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_keyturn");
 /// Generous, since tests share a slow machine. No test that passes waits this long.
@@ -21,7 +22,10 @@ pub fn release() -> &'static str {
 }
 
 /// Release 0.4.1 makes and runs one that `is_old`, or whose protocol version this build does not run.
+/// One that begins before version 7 cannot be closed, and so is open.
 pub fn stopped_network(dir: &Path, init: &Init, is_old: bool) -> Localnet {
+    let can_close = !is_old && init.protocol_version.is_none_or(|it| it >= ProtocolVersion::V7);
+    let init = &Init { closed: init.closed && can_close, ..init.clone() };
     match is_old || init.protocol_version.is_some_and(|it| !it.is_live()) {
         true => Localnet::init_by(release().as_ref(), dir, init).unwrap().with_binary(release()),
         false => Localnet::init(dir, init).unwrap().with_binary(BINARY),

@@ -36,7 +36,7 @@ use keyturn_node::{Config, Home};
 use serde_json::{Value, json};
 
 use self::objects::{has, last_epoch, object};
-use crate::history::{new_home, start_home};
+use crate::history::start_home;
 use crate::support::{Sandbox, ask, await_status, quick, status, until, wait_blocks};
 
 const AUDIT: &str = "audit --genesis net/genesis.json --depth transfers";
@@ -71,6 +71,12 @@ fn restart_with(sandbox: &Sandbox, net: &Localnet, change: impl FnOnce(&mut Conf
     sandbox.ok("node --accept-retention --home net/node0");
     net.start(&[0]).unwrap();
     await_status(&net.node(0).unwrap(), "it votes", |now| now.voting && now.caught_up);
+}
+
+/// Every new home here is a follower's.
+fn new_home(sandbox: &Sandbox, name: &str, peers: &[String], options: &str) {
+    crate::history::new_home(sandbox, name, peers, options);
+    sandbox.let_follow(name);
 }
 
 /// Starts a follower of node 0 with these settings.
