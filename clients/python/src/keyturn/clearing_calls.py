@@ -8,7 +8,7 @@ from datetime import UTC, datetime
 from math import ceil
 from typing import Literal, TypeGuard
 
-from .accounts import Role
+from .accounts import Entry, Role
 from .assets import Asset
 from .clearing import Accept, Decline, Hold, Issue, Pledge, Redeem, Suspend, Suspension
 from .details import NO_DETAILS, Details
@@ -40,6 +40,20 @@ class HoldState:
         if self.end.settled:
             return "accepted"
         return "declined" if self.end.hold is Unpaid.DECLINED else "expired"
+
+
+def _ended_by(account: bytes, entry: Entry) -> Pledge | None:
+    """The pledge that an entry of `account` ends, if there is such a hold.
+
+    A dated payer can pay under a hold's reference again, so only the whole pledge names the hold.
+    """
+    if entry.role is Role.DEBTOR:
+        sender, receiver = account, entry.counterparty
+    elif entry.role in (Role.RECEIVER, Role.CREDITOR) and entry.outcome.hold is not Unpaid.HELD:
+        sender, receiver = entry.counterparty, account
+    else:
+        return None
+    return Pledge(sender, entry.reference, receiver, entry.amount, entry.details)
 
 
 class ClearingCalls(ABC):
@@ -102,16 +116,11 @@ class ClearingCalls(ABC):
         # In a closed network, each party finds the end in its own statement.
         knows, is_closed = self._queries.nodes.passes.knows, self._queries.trust.is_closed
         is_receiver = is_closed and knows(pledge.receiver) and not knows(pledge.sender)
-        party, other = (pledge.sender, pledge.receiver)[:: -1 if is_receiver else 1]
-        roles = (Role.RECEIVER, Role.CREDITOR) if is_receiver else (Role.DEBTOR,)
+        party = pledge.receiver if is_receiver else pledge.sender
         through = self._queries.account(party, at_least=held.height).height
         for page in self._queries.pages(party, held.height, through):
             for it in page.entries:
-                is_end = it.role in roles and (it.reference, it.counterparty) == (
-                    pledge.reference,
-                    other,
-                )
-                if is_end and (it.height, it.position) > place:
+                if (it.height, it.position) > place and _ended_by(party, it) == pledge:
                     return replace(state, end=self._queries.receipt(it.transfer))
         return state
 

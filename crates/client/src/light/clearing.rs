@@ -47,6 +47,20 @@ impl HoldState {
     }
 }
 
+/// Whether a later `entry` of `account` ends the hold with this `pledge`. A dated payer can pay under the
+/// reference again, and its receiver's entry then differs from an acceptance's only in the details.
+fn is_end(pledge: &Pledge, account: AccountId, entry: &Entry) -> bool {
+    let parties = match (entry.role, entry.outcome) {
+        (_, Outcome::Held) => return false,
+        (Role::Debtor, _) => (account, entry.counterparty),
+        (Role::Receiver | Role::Creditor, _) => (entry.counterparty, account),
+        _ => return false,
+    };
+    let Pledge { sender, reference, receiver, amount, ref details } = *pledge;
+    (parties, entry.reference, entry.amount, &entry.details)
+        == ((sender, receiver), reference, amount, details)
+}
+
 impl Light {
     /// All assets in order of id, proved at a height that is not below any that it has verified. Before
     /// protocol version 5 there is only that of genesis.
@@ -148,22 +162,15 @@ impl Light {
         let hold = hold.filter(|_| receipt.outcome == Outcome::Held);
         let hold = hold.ok_or(Error::Unfit("this transfer has made no hold"))?;
         let (mut from, through) = (receipt.header.height, tip.max(receipt.header.height));
-        let Pledge { sender, receiver, reference, .. } = hold.pledge;
-        let own = self.own_party(sender, receiver);
-        let is_receiver = own != sender;
-        let is_end = |entry: &Entry| match entry.role {
-            Role::Debtor => !is_receiver,
-            Role::Receiver | Role::Creditor => is_receiver && entry.counterparty == sender,
-            _ => false,
-        };
+        let own = self.own_party(hold.pledge.sender, hold.pledge.receiver);
         let mut has_begun = false;
         while from <= through {
             // Nearly every hold has ended by its last height, so the later entries are seldom needed.
             let to = if from <= hold.until { through.min(hold.until) } else { through };
             let page = self.statement_page(own, from, to).await?;
             from = page.through.next();
-            for entry in page.entries.into_iter().filter(|it| it.reference == reference) {
-                if has_begun && is_end(&entry) {
+            for entry in page.entries {
+                if has_begun && is_end(&hold.pledge, own, &entry) {
                     return Ok((hold, HoldState::Ended(entry)));
                 }
                 has_begun |= entry.transfer == id;

@@ -37,8 +37,10 @@ fn is_lasting_hold(entry: &Entry) -> bool {
 }
 
 fn is_ended_by(hold: &Entry, end: &Entry) -> bool {
-    let named = |it: &Entry| (it.counterparty, it.reference, it.details.clone());
-    is_lasting_hold(hold) && named(hold) == named(end)
+    let pledged = |it: &Entry| (it.counterparty, it.reference, it.amount, it.details.clone());
+    is_lasting_hold(hold)
+        && pledged(hold) == pledged(end)
+        && (hold.height, hold.position) < (end.height, end.position)
 }
 
 impl Post {
