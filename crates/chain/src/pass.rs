@@ -3,7 +3,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{
-    Domain, Hash, Keys, Owner, ProtocolVersion, Signable, SignatureError, Signatures, Signer, Suite,
+    Domain, Hash, Keys, Owner, ProtocolVersion, Scheme, Signable, SignatureError, Signatures,
+    Signer, Suite,
 };
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +59,20 @@ pub struct LinkCertificate {
 impl LinkCertificate {
     pub fn warrant(&self) -> LinkWarrant {
         LinkWarrant(self.keys.fingerprint())
+    }
+}
+
+impl Committee {
+    /// Whether link keys of `suite` count: they need a post-quantum scheme that is not retired.
+    pub fn takes_link_keys(&self, suite: Suite) -> bool {
+        suite.usable_in(self.version) && suite.strength_without(self.retired()) > 0
+    }
+
+    /// The scheme of new link keys. They sign for every link, so it is one that is quick enough for votes.
+    /// No proposal retires the last of those.
+    pub fn link_scheme(&self) -> Option<Scheme> {
+        let mut quick = Scheme::known().filter(|it| it.can_vote).map(|it| it.scheme);
+        quick.find(|it| self.takes_link_keys(Suite::single(*it)))
     }
 }
 

@@ -16,9 +16,6 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{Error, Result};
 
-/// Of each scheme, only so many of the newest keys sign.
-const KEYS_A_SCHEME: usize = 8;
-
 /// An account, a validator or a reader, with the means to make its passes.
 #[derive(Clone)]
 pub struct Passholder {
@@ -38,7 +35,17 @@ enum Means {
 /// Keys are read only once a node asks for a pass, and again if it refuses one.
 struct KeySource {
     read: Box<dyn Fn() -> Result<Vec<Signer>> + Send + Sync>,
-    last: Mutex<Option<Vec<Signer>>>,
+    /// The signers of the last pass that a node took, or else the first to try.
+    chosen: Mutex<Option<Vec<Signer>>>,
+}
+
+impl KeySource {
+    fn chosen(&self) -> Result<Vec<Signer>> {
+        let mut chosen = self.chosen.lock();
+        let first = || Ok(selections((self.read)()?).next().unwrap_or_default());
+        let signers = chosen.take().map_or_else(first, Ok::<_, Error>)?;
+        Ok(chosen.insert(signers).clone())
+    }
 }
 
 impl Passholder {
@@ -47,7 +54,7 @@ impl Passholder {
         account: Option<AccountId>,
         read: impl Fn() -> Result<Vec<Signer>> + Send + Sync + 'static,
     ) -> Self {
-        let source = Arc::new(KeySource { read: Box::new(read), last: Mutex::default() });
+        let source = Arc::new(KeySource { read: Box::new(read), chosen: Mutex::default() });
         Self { account, means: Means::Keys { source, grant: None }, is_copy: false }
     }
 
@@ -89,6 +96,13 @@ impl Passholder {
         can.then(|| Self { account: Some(account), ..self.clone() })
     }
 
+    /// Whether its keys are too many for one pass. [`Self::sign`] then has the right ones only once
+    /// [`Node::fetch_token`](crate::Node::fetch_token) has found out which those are.
+    pub fn needs_a_node(&self) -> Result<bool> {
+        let Means::Keys { source, .. } = &self.means else { return Ok(false) };
+        Ok((source.read)()?.len() > MAX_PASS_SIGNERS)
+    }
+
     /// A pass for `nodes`, which are base URLs. One from a file stays as it is. This may wait for a token
     /// or a signer.
     pub fn sign(&self, network: &Hash, nodes: Vec<String>, until_ms: u64) -> Result<TokenRequest> {
@@ -96,11 +110,7 @@ impl Passholder {
             Means::Signed(signed) => return Ok(TokenRequest { pass: Encoded((**signed).clone()) }),
             Means::Keys { source, grant } => (source, grant.as_deref().cloned()),
         };
-        let signers = {
-            let mut last = source.last.lock();
-            let known = last.take().map_or_else(&source.read, Ok)?;
-            last.insert(known).clone()
-        };
+        let signers = source.chosen()?;
         let pass = Pass { account: self.account, nodes, until_ms };
         // An old key that fails must not stop those that count.
         let sign = |it| try_signing(|| KeyProofs::sign(std::slice::from_ref(it), network, &pass));
@@ -114,23 +124,50 @@ impl Passholder {
         Ok(TokenRequest { pass: Encoded(SignedPass { pass, proofs, grant }) })
     }
 
-    /// Reads its keys again, and says whether they have changed. That may take a while.
-    pub(crate) fn has_new_keys(&self, since: &TokenRequest) -> bool {
-        let Means::Keys { source, .. } = &self.means else { return false };
-        let Ok(now) = (source.read)() else { return false };
-        let signed = &since.pass.0.proofs.0;
-        let has_new = now.iter().any(|it| signed.iter().all(|proof| proof.keys != it.keys()));
-        *source.last.lock() = Some(now);
-        has_new
+    /// Reads its keys again, which may take a while. It gives itself with each selection of them that
+    /// the `refused` pass did not cover.
+    pub(crate) fn alternatives(&self, refused: &TokenRequest) -> Vec<Self> {
+        let Means::Keys { source, grant } = &self.means else { return Vec::new() };
+        let signed = &refused.pass.0.proofs.0;
+        let is_new = |it: &Signer| signed.iter().all(|proof| proof.keys != it.keys());
+        let with = |signers: Vec<Signer>| {
+            let source =
+                KeySource { read: Box::new(move || Ok(signers.clone())), chosen: None.into() };
+            Self { means: Means::Keys { source: source.into(), grant: grant.clone() }, ..*self }
+        };
+        let all = selections((source.read)().unwrap_or_default());
+        all.filter(|signers| signers.iter().any(is_new)).map(with).collect()
+    }
+
+    /// From now on it signs with the keys of that one of its [alternatives](Self::alternatives).
+    pub(crate) fn settle_on(&self, taken: &Self) {
+        if let (Means::Keys { source, .. }, Means::Keys { source: taken, .. }) =
+            (&self.means, &taken.means)
+        {
+            *source.chosen.lock() = taken.chosen().ok();
+        }
     }
 }
 
-/// The newest keys of `keyring` first, each as a signer of its own.
+/// Every key of `keyring` as a signer of its own, from the last.
 pub fn each_alone(Keyring(keys): Keyring) -> Vec<Signer> {
-    let by_scheme = keys.into_iter().rev().into_group_map_by(|key| key.public().scheme);
-    let by_age = by_scheme.into_values().flat_map(|keys| (0..KEYS_A_SCHEME).zip(keys));
-    let newest = by_age.sorted_by_key(|(age, key)| (*age, key.public().scheme));
-    newest.take(MAX_PASS_SIGNERS).map(|(_, key)| key.into()).collect()
+    keys.into_iter().rev().map(Signer::from).collect()
+}
+
+/// The signers of one pass after another. Only the chain knows which keys count, and it may name any one of
+/// each scheme. So each such choice is whole in one selection. Usually all keys fit in the first.
+fn selections(signers: Vec<Signer>) -> impl Iterator<Item = Vec<Signer>> {
+    let by_suite = signers.into_iter().into_group_map_by(Signer::suite).into_iter();
+    let groups = Vec::from_iter(by_suite.sorted_by_key(|it| it.0).map(|it| it.1));
+    let mut shares = Vec::from_iter(groups.iter().map(Vec::len));
+    while shares.iter().sum::<usize>() > MAX_PASS_SIGNERS.max(shares.len()) {
+        *shares.iter_mut().max().expect("there are some") -= 1;
+    }
+    let parts = groups
+        .iter()
+        .zip(shares)
+        .map(|(group, share)| Vec::from_iter(group.chunks(share).map(<[Signer]>::to_vec)));
+    Vec::from_iter(parts).into_iter().multi_cartesian_product().map(|parts| parts.concat())
 }
 
 /// The passholders that a client speaks for. Clones share them.
@@ -213,5 +250,33 @@ impl fmt::Debug for Passes {
 impl fmt::Debug for Passholder {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_tuple("Passholder").field(&self.account).finish()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keyturn_crypto::{Scheme, SecretKey};
+
+    use super::*;
+
+    #[test]
+    fn every_choice_of_one_key_a_scheme_is_whole_in_some_pass() {
+        let schemes = [Scheme::ED25519, Scheme::ML_DSA_65, "ml-dsa-87".parse().unwrap()];
+        for (counts, passes) in [([9, 9, 6], 1), ([1, 30, 0], 2), ([25, 13, 9], 16)] {
+            let of_scheme = |(scheme, count)| {
+                Vec::from_iter((0..count).map(|it| SecretKey::from_seed(scheme, &[it; 32])))
+            };
+            let keys = schemes.into_iter().zip(counts).filter(|it| it.1 > 0).map(of_scheme);
+            let keys = Vec::from_iter(keys);
+            let all = Vec::from_iter(selections(each_alone(Keyring(keys.concat()))));
+            assert_eq!(all.len(), passes);
+            assert!(all.iter().all(|it| it.len() <= MAX_PASS_SIGNERS));
+            for choice in keys.iter().multi_cartesian_product() {
+                let has = |signers: &[Signer], key: &SecretKey| {
+                    signers.iter().any(|it| it.secrets()[0].public() == key.public())
+                };
+                assert!(all.iter().any(|it| choice.iter().all(|key| has(it, key))));
+            }
+        }
     }
 }

@@ -305,7 +305,8 @@ impl Governance {
         }
     }
 
-    fn key_views(&self, id: ValidatorId) -> Vec<KeyView> {
+    /// Every key that the validator needs now or may need later.
+    pub fn key_views(&self, id: ValidatorId) -> Vec<KeyView> {
         let mut keys: Vec<(&PublicKey, KeyState)> = Vec::new();
         let mut add = |key, state| {
             if keys.iter().all(|(listed, _)| *listed != key) {

@@ -2,7 +2,7 @@
 //! (docs/specification/closed-networks.md).
 //!
 //! A validator's proof of identity will do. But it has only one set of keys, which the peer may not know
-//! yet or any more. So each node also shows **link keys**, with a warrant by every key that it has. A change
+//! yet or any more. So each node also shows **link keys**, with warrants by its old and new keys. A change
 //! of committee then shuts old keys out at once, and costs the others no message.
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -36,6 +36,15 @@ pub struct LinkKeys {
     pub warrants: KeyProofs,
 }
 
+impl LinkKeys {
+    /// Whether a peer keeps all these warrants for one set of link keys.
+    pub fn have_room_for<'a>(warrants: impl Iterator<Item = &'a KeyProof>) -> bool {
+        // An empty one takes room too.
+        let bytes = |it: &KeyProof| borsh::object_length(it).expect("it has a length").max(1024);
+        warrants.map(bytes).sum::<usize>() <= MAX_WARRANT_BYTES
+    }
+}
+
 /// What the two ends of a link have shown each other.
 #[derive(Default)]
 pub struct Clearance {
@@ -67,9 +76,7 @@ impl Clearance {
 
     pub fn on_warrant(&mut self, warrant: KeyProof) {
         let Some((LinkCertificate { proofs, .. }, _)) = self.shown.last_mut() else { return };
-        // An empty one takes room too.
-        let bytes = |it: &KeyProof| borsh::object_length(it).expect("it has a length").max(1024);
-        if proofs.0.iter().chain([&warrant]).map(bytes).sum::<usize>() <= MAX_WARRANT_BYTES {
+        if LinkKeys::have_room_for(proofs.0.iter().chain([&warrant])) {
             proofs.0.push(warrant);
             self.verdict = None;
         }
@@ -78,9 +85,7 @@ impl Clearance {
     fn judge(&mut self, identity: &Identity, credentials: &Credentials, far_end: End) -> bool {
         let (overseers, network) = (credentials.overseers(), &credentials.network);
         let committee = overseers.committee;
-        let are_sound = |keys: &Keys| {
-            keys.suite().is_some_and(|it| it.strength_without(committee.retired()) > 0)
-        };
+        let are_sound = |keys: &Keys| keys.suite().is_some_and(|it| committee.takes_link_keys(it));
         self.proved.take_if(|(overseer, keys)| !(overseers.includes(*overseer) && are_sound(keys)));
         if self.proved.is_some() || identity.as_overseer().is_some_and(|it| overseers.includes(it))
         {

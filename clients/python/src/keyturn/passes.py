@@ -1,6 +1,7 @@
 """Passes and tokens, by which the nodes of a closed network know a client."""
 
 import ipaddress
+import itertools
 import json
 import time
 from collections.abc import Callable, Iterable
@@ -65,6 +66,8 @@ class Passes:
         """By account. `None` is a reader, or the bearer of a pass from a file."""
         self._tokens: dict[tuple[str, bytes | None], tuple[str, float]] = {}
         """By node and account, each with the time at which it is due to be renewed."""
+        self._taken: dict[bytes | None, list[Keys]] = {}
+        """By account, the keys of the last pass that a node took."""
 
     def add(self, wallet: Wallet, grant: Claim | None = None) -> None:
         known = self._holders.pop(wallet.account, None)
@@ -127,18 +130,62 @@ class Passes:
         if not _is_private(httpx.URL(url)):
             problem = "no pass is sent in the clear, since anyone on the way could use it"
             raise NodeError("not_permitted", f"the network is closed, and {problem}: use https")
-        signed = holder.signed
-        if holder.signers is not None:
-            statement = _Pass(account, (url,), round((time.time() + _PASS_S) * 1000))
-            proofs = tuple(
-                _KeyProof(it.keys, it.sign(self._network, "pass", encode(statement)))
-                for it in list(holder.signers())[-_MAX_SIGNERS:]
-            )
-            signed = encode(_SignedPass(statement, proofs, holder.grant))
-        token, seconds = exchange(signed)
+        if holder.signers is None:
+            token, seconds = exchange(holder.signed)
+        else:
+            token, seconds = self._search(url, account, holder, holder.signers(), exchange)
         self._tokens[url, account] = token, time.monotonic() + min(seconds, _PASS_S) / 2
         self._holders.setdefault(account, holder)
         return token
+
+    def _search(
+        self,
+        url: str,
+        account: bytes | None,
+        holder: _Holder,
+        signers: Iterable[Signer],
+        exchange: Exchange,
+    ) -> tuple[str, int]:
+        """Tries each selection of `signers` until the node takes one, from the last that one took."""
+
+        def present(selection: list[Signer]) -> tuple[str, int]:
+            statement = _Pass(account, (url,), round((time.time() + _PASS_S) * 1000))
+            proofs = tuple(
+                _KeyProof(it.keys, it.sign(self._network, "pass", encode(statement)))
+                for it in selection
+            )
+            answer = exchange(encode(_SignedPass(statement, proofs, holder.grant)))
+            self._taken[account] = [it.keys for it in selection]
+            return answer
+
+        taken = self._taken.get(account)
+        *first, last = sorted(_selections(signers), key=lambda it: [s.keys for s in it] != taken)
+        for selection in first:
+            try:
+                return present(selection)
+            except NodeError as error:
+                if error.code != "not_permitted":
+                    raise
+        return present(last)
+
+
+def _selections(signers: Iterable[Signer]) -> list[list[Signer]]:
+    """The signers of one pass after another. Usually all fit in the first.
+
+    Only the chain knows which keys count, and it may name any one of each scheme. So each such choice is
+    whole in one selection.
+    """
+    groups: dict[tuple[int, ...], list[Signer]] = {}
+    for signer in reversed(list(signers)):
+        groups.setdefault(signer.keys.schemes, []).append(signer)
+    shares = [len(group) for group in groups.values()]
+    while sum(shares) > max(_MAX_SIGNERS, len(shares)):
+        shares[shares.index(max(shares))] -= 1
+    parts = (
+        [group[at : at + share] for at in range(0, len(group), share)]
+        for group, share in zip(groups.values(), shares, strict=True)
+    )
+    return [list(itertools.chain(*choice)) for choice in itertools.product(*parts)]
 
 
 def account_in(path: str) -> bytes | None:

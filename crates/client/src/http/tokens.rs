@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, join_all};
-use keyturn_api::{ErrorCode, Status, Token, paths};
+use keyturn_api::{ErrorCode, Status, Token, TokenRequest, paths};
 use keyturn_chain::AccountId;
 use keyturn_crypto::Hash;
 use parking_lot::Mutex;
@@ -180,27 +180,34 @@ impl Node {
                 self.json::<Status>(self.accepted(Method::GET, status).await?).await?.network
             }
         };
-        let mut may_read_keys_again = true;
-        loop {
-            let (signer, nodes) = (holder.clone(), vec![self.url().to_owned()]);
-            let until =
-                (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() + PASS_TIME).as_millis();
-            let pass = off_thread(move || signer.sign(&network, nodes, until as u64)).await?;
-            let fill = |request: RequestBuilder| request.json(&pass);
-            let response = self.exchange(Method::POST, paths::TOKENS, &fill, &[]).await?;
-            let refusal = match self.accepted(Method::POST, response).await {
-                Ok(response) => return self.json(response).await.and_then(|it| self.sendable(it)),
-                Err(refusal) => refusal,
-            };
-            let (holder, is_denial) =
-                (holder.clone(), refusal.api_code() == Some(ErrorCode::NotPermitted));
-            if !(is_denial
-                && std::mem::take(&mut may_read_keys_again)
-                && off_thread(move || holder.has_new_keys(&pass)).await)
-            {
-                return Err(refusal);
+        let is_denial = |error: &Error| error.api_code() == Some(ErrorCode::NotPermitted);
+        let pass = self.pass_of(holder, network).await?;
+        let refusal = match self.token_for(&pass).await {
+            Err(refusal) if is_denial(&refusal) => refusal,
+            answer => return answer,
+        };
+        let own = holder.clone();
+        for other in off_thread(move || own.alternatives(&pass)).await {
+            // Old keys that cannot sign must not stop the search for those that count.
+            let Ok(pass) = self.pass_of(&other, network).await else { continue };
+            match self.token_for(&pass).await {
+                Err(refusal) if is_denial(&refusal) => {}
+                answer => return answer.inspect(|_| holder.settle_on(&other)),
             }
         }
+        Err(refusal)
+    }
+
+    async fn pass_of(&self, holder: &Passholder, network: Hash) -> Result<TokenRequest> {
+        let (holder, nodes) = (holder.clone(), vec![self.url().to_owned()]);
+        let until = (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() + PASS_TIME).as_millis();
+        off_thread(move || holder.sign(&network, nodes, until as u64)).await
+    }
+
+    async fn token_for(&self, pass: &TokenRequest) -> Result<Token> {
+        let fill = |request: RequestBuilder| request.json(pass);
+        let response = self.exchange(Method::POST, paths::TOKENS, &fill, &[]).await?;
+        self.sendable(self.json(self.accepted(Method::POST, response).await?).await?)
     }
 
     fn sendable(&self, token: Token) -> Result<Token> {

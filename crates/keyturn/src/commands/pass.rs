@@ -70,7 +70,12 @@ impl Command {
                 let names = names.iter().map(NodeName::to_string).collect();
                 let (network, until) =
                     (signer.roots.genesis()?.hash(), now_ms() + days * 86_400_000);
-                let signed = signer.holder()?.sign(&network, names, until)?;
+                let holder = signer.holder()?;
+                if holder.needs_a_node()? {
+                    let node = Node::with_passes(&nodes[0], Passes::default(), Some(network))?;
+                    block_on(async { Ok(node.fetch_token(&holder).await?) })?;
+                }
+                let signed = holder.sign(&network, names, until)?;
                 let pass = &signed.pass.0.pass;
                 if pass.until_ms != until {
                     return Err(failure(BAD_INPUT, "a pass signs no other; give keys with --as"));

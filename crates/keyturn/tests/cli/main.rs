@@ -10,6 +10,7 @@ mod auditing;
 mod ceremony;
 mod clearing;
 mod closed;
+mod closed_keys;
 mod closure;
 mod copied_records;
 mod current_state;

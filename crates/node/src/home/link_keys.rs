@@ -6,8 +6,10 @@
 
 use std::path::{Path, PathBuf};
 
-use keyturn_chain::pass::{KeyProofs, LinkCertificate};
-use keyturn_crypto::{Hash, Scheme, SecretKey, Signer, try_signing};
+use keyturn_chain::Committee;
+use keyturn_chain::pass::{KeyProofs, LinkCertificate, LinkWarrant};
+use keyturn_crypto::{Hash, Keys, Scheme, SecretKey, Signer, try_signing};
+use keyturn_files::AnchorFile;
 use keyturn_mesh::LinkKeys;
 
 use super::{Home, HomeError, KeyDir, files};
@@ -30,12 +32,28 @@ impl Home {
         self.link_dir().join("certificate.json")
     }
 
-    /// The link keys that `file` names, if that exists.
-    pub(crate) fn link_keys(&self, file: &Path) -> Result<Option<LinkKeys>, HomeError> {
+    /// The newest that its node has verified. The node need not run.
+    pub fn newest_committee(&self) -> Result<Committee, HomeError> {
+        let genesis = self.genesis()?;
+        let file = AnchorFile::new(self.dir(), genesis.hash());
+        let anchor = file.read().map_err(HomeError::at(file.path()))?;
+        Ok(anchor.map_or_else(|| genesis.committee(), |it| it.committee))
+    }
+
+    /// The link keys that `file` names, if that exists. One false warrant would spoil a link for all others.
+    pub(crate) fn link_keys(
+        &self,
+        file: &Path,
+        network: &Hash,
+    ) -> Result<Option<LinkKeys>, HomeError> {
         if !file.exists() {
             return Ok(None);
         }
         let LinkCertificate { keys, proofs } = read_certificate(file)?;
+        let warrant = LinkWarrant(keys.fingerprint());
+        if proofs.0.iter().any(|it| it.keys.verify(network, &warrant, &it.signatures).is_err()) {
+            return Err(HomeError::at(file)("it is damaged, or of another network"));
+        }
         let dir = self.link_key_dir();
         let held = dir.paths()?.into_iter().filter_map(|path| Some(dir.read(&path).ok()?.secret));
         let signer = keyturn_crypto::Keyring(held.collect()).signer(&keys);
@@ -65,15 +83,59 @@ fn read_certificate(file: &Path) -> Result<LinkCertificate, HomeError> {
     files::read_json(file, "a certificate of link keys")
 }
 
-/// Puts the warrants of `signers` in `file`, in place of any others.
-pub fn certify(
-    file: &Path,
-    network: &Hash,
-    signers: &[Signer],
-) -> Result<LinkCertificate, HomeError> {
-    let mut certificate = read_certificate(file)?;
-    let signed = try_signing(|| KeyProofs::sign(signers, network, &certificate.warrant()));
-    certificate.proofs = signed.map_err(HomeError::at(file))?;
+/// The link keys that a certificate's `file` names.
+pub fn certified_keys(file: &Path) -> Result<Keys, HomeError> {
+    Ok(read_certificate(file)?.keys)
+}
+
+/// Puts the warrants of these signers in `file`, in place of any others.
+pub fn certify(file: &Path, network: &Hash, signers: &Warrantors) -> Result<Keys, HomeError> {
+    let keys = certified_keys(file)?;
+    let proofs = signers.warrant(network, &keys).map_err(HomeError::at(file))?;
+    let certificate = LinkCertificate { keys, proofs };
     files::write_json(file, &certificate).map_err(HomeError::at(file))?;
-    Ok(certificate)
+    Ok(certificate.keys)
+}
+
+/// Someone's keys, in the order in which they get the room that a peer has for warrants.
+pub struct Warrantors {
+    /// Those that the chain names. They always sign.
+    named: Vec<Signer>,
+    /// The chain may name these in blocks that the node lacks, as it does a newcomer's.
+    others: Vec<Signer>,
+}
+
+impl Warrantors {
+    /// `named` has the fingerprints of the keys that the chain names, with the most urgent first.
+    pub fn new(signers: Vec<Signer>, named: &[Hash]) -> Self {
+        let rank = |signer: &Signer| {
+            let own = Vec::from_iter(signer.secrets().iter().map(|it| it.public().fingerprint()));
+            named.iter().position(|it| own.contains(it))
+        };
+        let (mut named, others): (Vec<_>, _) =
+            signers.into_iter().partition(|it| rank(it).is_some());
+        named.sort_by_cached_key(rank);
+        Self { named, others }
+    }
+
+    /// The named ones, and the others.
+    pub(crate) fn keys(&self) -> [Vec<Keys>; 2] {
+        [&self.named, &self.others].map(|it| it.iter().map(Signer::keys).collect())
+    }
+
+    /// As many warrants of `link_keys` as a peer keeps. A stray key that cannot sign is left out.
+    pub fn warrant(&self, network: &Hash, link_keys: &Keys) -> anyhow::Result<KeyProofs> {
+        let (warrant, mut proofs) = (LinkWarrant(link_keys.fingerprint()), Vec::new());
+        let all = self.named.iter().chain(&self.others);
+        for (place, signer) in all.enumerate() {
+            match try_signing(|| KeyProofs::sign(std::slice::from_ref(signer), network, &warrant)) {
+                Ok(KeyProofs(new)) if LinkKeys::have_room_for(proofs.iter().chain(&new)) => {
+                    proofs.extend(new)
+                }
+                Err(error) if place < self.named.len().max(1) => return Err(error.into()),
+                _ => {}
+            }
+        }
+        Ok(KeyProofs(proofs))
+    }
 }

@@ -19,7 +19,7 @@ pub use keyturn_files::{
 };
 use keyturn_serve::server::TlsAcceptor;
 use keyturn_serve::tls::{Certificate, read_tls};
-pub use link_keys::certify;
+pub use link_keys::{Warrantors, certified_keys, certify};
 
 /// Names the files of a home. None of them holds a path, so a home may be moved or copied.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -149,7 +149,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     mesh.begin_loading();
     let board = mesh.board();
     let own_keys = OwnKeys::new(home, &config, watch.key_files())?;
-    let link_keeper = LinkKeeper::new(home, genesis.hash(), own_keys.clone(), board.clone());
+    let link_keeper = LinkKeeper::new(home, genesis.hash(), board.clone());
     let (links, data) = mesh.split()?;
     let inbox = Inbox::new(links.waker());
     let view = View {
@@ -199,7 +199,8 @@ fn start_and_run(home: &Home) -> Result<()> {
     }
     let node = handle.clone();
     process::spawn("damage", Priority::Normal, &inbox, move |_| damage::stop_if_alone(&node))?;
-    process::spawn("link-keys", Priority::Normal, &inbox, move |_| link_keeper.run())?;
+    let node = handle.clone();
+    process::spawn("link-keys", Priority::Normal, &inbox, move |_| link_keeper.run(&node))?;
     if let Some(shell) = reconciling {
         let node = handle.clone();
         process::spawn("archive", Priority::Low, &inbox, move |_| shell.run(&node))?;

@@ -9,9 +9,10 @@ use keyturn_chain::{
 };
 use keyturn_client::{AccountFile, Node};
 use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
+use keyturn_files::ReaderFile;
 
-use crate::failure::{BAD_INPUT, Result, USAGE, failure};
-use crate::operator::{Descriptor, ceremony, grants};
+use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
+use crate::operator::{Descriptor, NodeAccess, REFUSED, ceremony, grants};
 use crate::party::Party;
 use crate::period::now_ms;
 use crate::source::Roots;
@@ -135,6 +136,10 @@ impl Action {
         }
     }
 
+    pub fn new_readers(&self) -> Result<Vec<ReaderFile>> {
+        self.add_reader.iter().map(|it| ReaderFile::read(it).code(BAD_INPUT)).collect()
+    }
+
     fn access_change(&self) -> Result<Option<Change>> {
         let keys = |named: &PathBuf| match named.to_str().and_then(|it| it.parse().ok()) {
             Some(fingerprint) => Ok(fingerprint),
@@ -217,6 +222,24 @@ pub async fn check_issuer(node: &Node, change: &Change) -> Result<()> {
         read => return Ok(read.map(drop)?),
     };
     Err(failure(BAD_INPUT, cause))
+}
+
+/// The chain has only a reader's fingerprint, so it would list keys that no node takes.
+pub async fn check_readers(link: &NodeAccess, readers: &[ReaderFile]) -> Result<()> {
+    if readers.is_empty() {
+        return Ok(());
+    }
+    let view = link.view().await?;
+    for ReaderFile { name, keys, .. } in readers {
+        if view.statuses().is_some_and(|it| it.of(keys.suite()) == AccountStatus::Frozen) {
+            let cause = format!(
+                "the keys of {name:?} are of a suite that is frozen, so they would read nothing. \
+                 Have others made with `reader new --suite`"
+            );
+            return Err(failure(REFUSED, cause));
+        }
+    }
+    Ok(())
 }
 
 fn scheme_status(text: &str) -> Result<Parameter, Box<dyn std::error::Error + Send + Sync>> {

@@ -111,12 +111,14 @@ impl Command {
     pub fn run(self) -> Result<Report> {
         match self {
             Self::Propose { home, action, confirmed, terms, via, roots } => {
+                let readers = action.new_readers()?;
                 let change = action.change(&roots)?;
                 proposals::check_keys(&change, &confirmed.keys)?;
                 let summary = change.summary();
                 let operator_client = OperatorClient::open(&home, via.node.as_deref())?;
                 let proposing = via.timeout.wait_for("the commit", async {
                     action::check_issuer(operator_client.link().node(), &change).await?;
+                    action::check_readers(operator_client.link(), &readers).await?;
                     let proposed = operator_client.propose(change, terms).await?;
                     Ok((proposed, operator_client.link().view_of(proposed.proposal).await?))
                 });

@@ -1,0 +1,145 @@
+//! The chain picks the keys of a closed network's passes and links, however many others lie beside them.
+
+use std::fs;
+use std::time::Duration;
+
+use keyturn::localnet::{Init, Localnet};
+use keyturn_client::Node;
+use keyturn_crypto::{Scheme, SecretKey};
+use keyturn_files::KeyDir;
+use keyturn_node::{Config, Home};
+
+use crate::history::{new_home, start_home, stop_home};
+use crate::operators::{activation, api, homes, pass};
+use crate::support::{Sandbox, height, quick, status, until, wait_blocks};
+
+fn closed(validators: usize) -> Init {
+    Init { closed: true, ..quick(validators) }
+}
+
+/// More keys than a pass or a link has room for, as refused rotations or prepared rekeys leave them.
+fn add_stray_keys(sandbox: &Sandbox, owner: &str, schemes: &[Scheme]) {
+    let keys = KeyDir::new(sandbox.path(owner).join("keys"), None);
+    for scheme in schemes.iter().flat_map(|it| [*it; 30]) {
+        keys.add(SecretKey::generate(scheme)).unwrap();
+    }
+}
+
+fn enact(sandbox: &Sandbox, net: &Localnet, options: &str) {
+    let proposed = sandbox.ok(&format!("schedule propose --home net/node0 {options}"));
+    activation(sandbox, net, proposed["proposal"].as_str().unwrap());
+}
+
+fn new_follower(sandbox: &Sandbox, net: &Localnet, name: &str, reader: Option<&str>) {
+    new_home(sandbox, name, &[net.network.validators[0].p2p.clone()], "");
+    let home = Home::new(sandbox.path(name));
+    let reader = reader.map(|it| sandbox.path(it));
+    home.write_config(&Config { reader, ..home.config().unwrap() }).unwrap();
+}
+
+/// A node that is shut out still follows empty blocks.
+#[track_caller]
+fn gets_a_payment(sandbox: &Sandbox, node: &Node) {
+    let paid = sandbox.ok("transfer --from test:0 --to test:1 --amount 1")["height"].as_u64();
+    until("it has the payment", || status(node).map(|it| it.height.0) >= paid);
+}
+
+#[test]
+fn a_wallet_with_more_keys_than_a_pass_holds_pays_and_writes_a_pass() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&closed(1));
+    sandbox.ok("account new bank --suite hybrid");
+    sandbox.ok("account open bank --from test:0 --amount 1000");
+    add_stray_keys(&sandbox, "bank", &[Scheme::ED25519, Scheme::ML_DSA_65]);
+    sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference first");
+    sandbox.ok(&format!("pass new --as bank --node {} --out bank.pass", api(&net, 0)));
+    assert_eq!(sandbox.ok("account show bank/account.json --as bank.pass")["balance"], "999");
+}
+
+#[test]
+fn a_validator_with_more_keys_than_a_link_holds_reads_and_certifies() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&closed(1));
+    sandbox.ok("localnet migrate --dir net --suite hybrid");
+    add_stray_keys(&sandbox, "net/node0", &[Scheme::ED25519, Scheme::ML_DSA_65]);
+    sandbox.ok("account show test:1 --as net/node0");
+    new_follower(&sandbox, &net, "follower", None);
+    sandbox.ok("key certify follower --home net/node0");
+    gets_a_payment(&sandbox, &start_home(&sandbox, &net, "follower").1);
+}
+
+#[test]
+fn followers_get_link_keys_of_a_scheme_that_is_not_retired() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&closed(1));
+    new_follower(&sandbox, &net, "reading", Some("net/reader"));
+    new_follower(&sandbox, &net, "certified", None);
+    let (_, reading) = start_home(&sandbox, &net, "reading");
+    gets_a_payment(&sandbox, &reading);
+    sandbox.ok("key certify certified");
+
+    enact(&sandbox, &net, "--retire ml-dsa-65");
+    gets_a_payment(&sandbox, &reading);
+    for what in ["certified/link/certificate.json", "certified --scheme ml-dsa-65"] {
+        let why = sandbox.fails("refused", &format!("key certify {what} --home net/node0"));
+        assert!(why.contains("--scheme ml-dsa-87"), "{why}");
+    }
+    sandbox.ok("key certify certified --home net/node0");
+    gets_a_payment(&sandbox, &start_home(&sandbox, &net, "certified").1);
+}
+
+#[test]
+fn no_reader_is_proposed_whose_keys_are_frozen() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&closed(1));
+    enact(&sandbox, &net, "--retire ml-dsa-65");
+    enact(&sandbox, &net, "--scheme-accounts ml-dsa-65=frozen");
+    sandbox.ok("reader new frozen --suite lattice");
+    let why = sandbox.fails("refused", "schedule propose --home net/node0 --add-reader frozen");
+    assert!(why.contains("--suite"), "{why}");
+    sandbox.ok("reader new sound --suite ml-dsa-87");
+    enact(&sandbox, &net, "--add-reader sound");
+    sandbox.ok("account show test:1 --as sound");
+}
+
+#[test]
+fn a_follower_replaces_a_damaged_warrant() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&closed(1));
+    new_follower(&sandbox, &net, "follower", Some("net/reader"));
+    let (home, node) = start_home(&sandbox, &net, "follower");
+    let file = sandbox.path("follower/link/own.json");
+    until("it has link keys", || file.exists());
+    gets_a_payment(&sandbox, &node);
+    stop_home(home);
+    let mut text = fs::read(&file).unwrap();
+    let at = text.iter().rposition(|it| *it == b'"').unwrap() - 1000;
+    text[at] = if text[at] == b'0' { b'1' } else { b'0' };
+    fs::write(&file, text).unwrap();
+    gets_a_payment(&sandbox, &start_home(&sandbox, &net, "follower").1);
+}
+
+/// Validator 3 comes back with the header of a handover, whose block only link keys can get it.
+#[test]
+fn the_chain_goes_on_if_a_validator_missed_the_block_that_retired_its_link_keys_and_its_own() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.voting_network(&Init { block_ms: Some(400), ..closed(4) });
+    let reach = |index, goal| {
+        until("it comes near", || height(&net, index) + 1 >= goal);
+        for _ in (0..2000).take_while(|_| height(&net, index) < goal) {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    };
+    let first = (height(&net, 0) / 10 + 5) * 10;
+    let id = pass(&sandbox, 0..4, &format!("--retire ml-dsa-65 --min-ready 0.67 --at {first}"));
+    reach(3, first - 10);
+    sandbox.ok(&format!("key rotate {} --scheme ed25519", homes(3..4)));
+    add_stray_keys(&sandbox, "net/node3", &[Scheme::ED25519]);
+    reach(3, first - 2);
+    net.kill(&[3]).unwrap();
+    reach(1, first - 1);
+    net.kill(&[0]).unwrap();
+    net.start(&[3]).unwrap();
+    wait_blocks(&net, 1, 5);
+    sandbox.ok(&format!("schedule wait --node {} --proposal {id}", api(&net, 1)));
+}
