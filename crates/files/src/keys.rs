@@ -289,10 +289,14 @@ fn read_passphrase(path: &Path) -> Result<Zeroizing<String>, FileError> {
 
 /// Reads a small file that holds a secret, and refuses one that other users can read.
 pub fn read_private(path: &Path) -> Result<Zeroizing<Vec<u8>>, FileError> {
+    read_private_up_to(path, MAX_FILE_BYTES)
+}
+
+fn read_private_up_to(path: &Path, most: u64) -> Result<Zeroizing<Vec<u8>>, FileError> {
     let refuse = |cause: &str| Err(FileError::at(path)(cause));
     let metadata = fs::metadata(path).map_err(FileError::at(path))?;
-    if !metadata.is_file() || metadata.len() > MAX_FILE_BYTES {
-        return refuse("a key file is a plain file of at most 64 KiB");
+    if !metadata.is_file() || metadata.len() > most {
+        return refuse(&format!("a key file is a plain file of at most {} KiB", most >> 10));
     }
     if !make_private(path, metadata.uid(), metadata.mode()) {
         return refuse("other users have access to this key file: set its mode to 600");
@@ -302,7 +306,8 @@ pub fn read_private(path: &Path) -> Result<Zeroizing<Vec<u8>>, FileError> {
 
 /// As [`read_private`], for JSON. `kind` completes "it is not ...".
 pub fn read_private_json<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<T, FileError> {
-    let bytes = read_private(path)?;
+    // A pass has a signature by each of up to 24 keys.
+    let bytes = read_private_up_to(path, 2 << 20)?;
     let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
     // The parser's own message could quote the secret.
     serde_json::from_slice(json).map_err(|_| FileError::at(path)(format!("it is not {kind}")))

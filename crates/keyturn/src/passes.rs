@@ -7,7 +7,10 @@ use keyturn_files::Purpose;
 use keyturn_node::Home;
 use keyturn_signer::store_of_home;
 
+use crate::commands::account::prepared::Prepared;
 use crate::failure::{BAD_INPUT, Result, failure};
+use crate::operator::grants;
+use crate::output::progress;
 use crate::party::Party;
 use crate::source::Roots;
 
@@ -22,6 +25,21 @@ pub struct As {
 impl As {
     pub fn holder(&self, roots: &Roots) -> Result<Option<Passholder>> {
         self.who.as_ref().map(|who| named(who, roots)).transpose()
+    }
+
+    /// As [`Self::holder`], for a pass in a file. Only a rekey ends that, so prepared keys do not sign it.
+    pub fn holder_for_a_file(&self, roots: &Roots) -> Result<Option<Passholder>> {
+        let Some(who @ Party::Path(wallet)) = &self.who else { return self.holder(roots) };
+        let Some(keys) = Prepared::of(wallet).keys()? else { return self.holder(roots) };
+        let mut keyring = who.keyring(roots)?;
+        if let Ok(prepared) = grants::signer_of(&keyring, keys).map(|it| it.keys()) {
+            keyring.0.retain(|key| prepared.iter().all(|it| it != key.public()));
+            progress(format_args!(
+                "The prepared keys do not sign it, so it ends once the account has those. If it has \
+                 them already, first run `account rekey` with --keys {keys}"
+            ));
+        }
+        Ok(Some(Passholder::with_keys(Some(who.id_alone(roots)?), move || Ok(keyring.clone()))))
     }
 
     /// The one that is named, or else those that the command's parties have left in `roots`.

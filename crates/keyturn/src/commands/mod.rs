@@ -1,6 +1,6 @@
 //! One module for each group of commands.
 
-mod account;
+pub(crate) mod account;
 mod asked;
 mod audit;
 mod certify;

@@ -53,8 +53,8 @@ pub struct Signer {
 }
 
 impl Signer {
-    fn holder(&self) -> Result<Passholder> {
-        let own = self.who.holder(&self.roots)?.ok_or_else(|| failure(USAGE, "give --as"))?;
+    fn holder(&self, of: fn(&As, &Roots) -> Result<Option<Passholder>>) -> Result<Passholder> {
+        let own = of(&self.who, &self.roots)?.ok_or_else(|| failure(USAGE, "give --as"))?;
         let Some(joint) = &self.joint else { return Ok(own) };
         let holder = own.holding(joint.id_alone(&self.roots)?);
         holder.ok_or_else(|| failure(BAD_INPUT, "only a wallet can hold a joint account"))
@@ -70,7 +70,7 @@ impl Command {
                 let names = names.iter().map(NodeName::to_string).collect();
                 let (network, until) =
                     (signer.roots.genesis()?.hash(), now_ms() + days * 86_400_000);
-                let holder = signer.holder()?;
+                let holder = signer.holder(As::holder_for_a_file)?;
                 if holder.needs_a_node()? {
                     let node = Node::with_passes(&nodes[0], Passes::default(), Some(network))?;
                     block_on(async { Ok(node.fetch_token(&holder).await?) })?;
@@ -90,7 +90,8 @@ impl Command {
                     signer.roots.is_given().then(|| signer.roots.genesis()).transpose()?;
                 let node =
                     Node::with_passes(&node, Passes::default(), genesis.map(|it| it.hash()))?;
-                let token = block_on(async { Ok(node.fetch_token(&signer.holder()?).await?) })?;
+                let token =
+                    block_on(async { Ok(node.fetch_token(&signer.holder(As::holder)?).await?) })?;
                 Ok(Report::new(&token, &token.token))
             }
         }

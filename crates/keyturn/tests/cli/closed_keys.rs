@@ -9,13 +9,10 @@ use keyturn_crypto::{Scheme, SecretKey};
 use keyturn_files::KeyDir;
 use keyturn_node::{Config, Home};
 
+use crate::closure::closed;
 use crate::history::{new_home, start_home, stop_home};
 use crate::operators::{activation, api, homes, pass};
 use crate::support::{Sandbox, height, quick, status, until, wait_blocks};
-
-fn closed(validators: usize) -> Init {
-    Init { closed: true, ..quick(validators) }
-}
 
 /// More keys than a pass or a link has room for, as refused rotations or prepared rekeys leave them.
 fn add_stray_keys(sandbox: &Sandbox, owner: &str, schemes: &[Scheme]) {
@@ -47,7 +44,7 @@ fn gets_a_payment(sandbox: &Sandbox, node: &Node) {
 #[test]
 fn a_wallet_with_more_keys_than_a_pass_holds_pays_and_writes_a_pass() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&closed(1));
+    let net = sandbox.network(&closed(quick(1)));
     sandbox.ok("account new bank --suite hybrid");
     sandbox.ok("account open bank --from test:0 --amount 1000");
     add_stray_keys(&sandbox, "bank", &[Scheme::ED25519, Scheme::ML_DSA_65]);
@@ -57,9 +54,23 @@ fn a_wallet_with_more_keys_than_a_pass_holds_pays_and_writes_a_pass() {
 }
 
 #[test]
+fn a_pass_in_a_file_ends_with_a_rekey_that_was_prepared_before_it() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&closed(quick(1)));
+    sandbox.ok("account new bank");
+    sandbox.ok("account open bank --from test:0 --amount 1000");
+    let prepared = sandbox.ok("account rekey bank --suite lattice --prepare");
+    sandbox.ok(&format!("pass new --as bank --node {} --out bank.pass", api(&net, 0)));
+    let read = "account show bank/account.json --as bank.pass";
+    sandbox.ok(read);
+    sandbox.ok(&format!("account rekey bank --keys {}", prepared["keys"].as_str().unwrap()));
+    sandbox.fails("not_permitted", read);
+}
+
+#[test]
 fn a_validator_with_more_keys_than_a_link_holds_reads_and_certifies() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&closed(1));
+    let net = sandbox.network(&closed(quick(1)));
     sandbox.ok("localnet migrate --dir net --suite hybrid");
     add_stray_keys(&sandbox, "net/node0", &[Scheme::ED25519, Scheme::ML_DSA_65]);
     sandbox.ok("account show test:1 --as net/node0");
@@ -71,7 +82,7 @@ fn a_validator_with_more_keys_than_a_link_holds_reads_and_certifies() {
 #[test]
 fn followers_get_link_keys_of_a_scheme_that_is_not_retired() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&closed(1));
+    let net = sandbox.network(&closed(quick(1)));
     new_follower(&sandbox, &net, "reading", Some("net/reader"));
     new_follower(&sandbox, &net, "certified", None);
     let (_, reading) = start_home(&sandbox, &net, "reading");
@@ -91,7 +102,7 @@ fn followers_get_link_keys_of_a_scheme_that_is_not_retired() {
 #[test]
 fn no_reader_is_proposed_whose_keys_are_frozen() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&closed(1));
+    let net = sandbox.network(&closed(quick(1)));
     enact(&sandbox, &net, "--retire ml-dsa-65");
     enact(&sandbox, &net, "--scheme-accounts ml-dsa-65=frozen");
     sandbox.ok("reader new frozen --suite lattice");
@@ -105,7 +116,7 @@ fn no_reader_is_proposed_whose_keys_are_frozen() {
 #[test]
 fn a_follower_replaces_a_damaged_warrant() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&closed(1));
+    let net = sandbox.network(&closed(quick(1)));
     new_follower(&sandbox, &net, "follower", Some("net/reader"));
     let (home, node) = start_home(&sandbox, &net, "follower");
     let file = sandbox.path("follower/link/own.json");
@@ -123,7 +134,7 @@ fn a_follower_replaces_a_damaged_warrant() {
 #[test]
 fn the_chain_goes_on_if_a_validator_missed_the_block_that_retired_its_link_keys_and_its_own() {
     let sandbox = Sandbox::new();
-    let net = sandbox.voting_network(&Init { block_ms: Some(400), ..closed(4) });
+    let net = sandbox.voting_network(&Init { block_ms: Some(400), ..closed(quick(4)) });
     let reach = |index, goal| {
         until("it comes near", || height(&net, index) + 1 >= goal);
         for _ in (0..2000).take_while(|_| height(&net, index) < goal) {

@@ -4,7 +4,7 @@ mod follow;
 mod issuing;
 mod keys;
 mod lines;
-mod prepared;
+pub mod prepared;
 mod statement;
 mod stream;
 

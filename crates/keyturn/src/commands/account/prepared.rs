@@ -43,6 +43,11 @@ impl Prepared {
         Err(failure("refused", format_args!("{cause}. To make new ones, use --prepare")))
     }
 
+    /// The fingerprint of the keys that it names, whether or not the account has them by now.
+    pub fn keys(&self) -> Result<Option<Hash>> {
+        Ok(self.read()?.first().copied())
+    }
+
     /// Call this once the account has `keys`.
     pub fn end(&self, keys: Hash) -> Result<()> {
         if self.read()?.first() != Some(&keys) {
