@@ -6,6 +6,9 @@ use keyturn_chain::control::view::GovernanceView;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// Stands for an id in the texts of a schedule that [hides accounts](ScheduleReport::hides_accounts).
+pub const HIDDEN_ACCOUNT: &str = "(hidden)";
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ScheduleReport {
     /// The eras that have begun, from height 0.
@@ -15,6 +18,10 @@ pub struct ScheduleReport {
     #[serde(default)]
     #[schema(value_type = Vec<u32>)]
     pub declined: Vec<ValidatorId>,
+    /// Whether it leaves out the accounts that rules and proposals name, and those proposals' `encoded`. A
+    /// closed network shows them only to validators and readers.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub hides_accounts: bool,
     #[serde(flatten)]
     pub governance: GovernanceView,
 }

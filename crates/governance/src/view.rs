@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keyturn_chain::control::Change;
 use keyturn_chain::control::view::{
     CandidateView, Delay, GovernanceView, KeyState, KeyView, NotReady, OperatorView,
-    ParametersView, PastProposal, PendingView, ProposalView, Prospect, Stage, ValidatorView,
+    ParametersView, PastProposal, PendingView, ProposalView, Prospect, Stage, Summary,
+    ValidatorView,
 };
-use keyturn_chain::{Committee, Height, Member, ValidatorId, Weight, encode};
+use keyturn_chain::control::{Change, Parameter};
+use keyturn_chain::{AccountId, Committee, Height, Member, ValidatorId, Weight, encode};
 use keyturn_crypto::{PublicKey, Rule, Scheme};
 
 use crate::Governance;
@@ -303,6 +304,28 @@ impl Governance {
             new_seat: registered && self.kept_keys(id).is_none(),
             ready: outlook.is_some_and(|outlook| outlook.ready.contains(&id)),
         }
+    }
+
+    /// The issuers and the openers, and those of all proposals in the [view](Self::view).
+    pub fn named_accounts(&self) -> BTreeSet<AccountId> {
+        let live = self.agenda.open.iter().chain(self.agenda.slot.iter().map(|it| &it.motion));
+        let closed = self.agenda.closed.iter().map(|it| it.summary.clone());
+        let issuers = self.assets.iter().flatten().map(|it| it.issuer);
+        let openers = self.account_rules().openers.iter().flatten().copied();
+        let mut named = BTreeSet::from_iter(issuers.chain(openers));
+        for summary in live.map(|it| it.proposal.change.summary()).chain(closed) {
+            match summary {
+                Summary::NameAsset(terms) | Summary::NewAsset(terms) => {
+                    named.extend([terms.issuer])
+                }
+                Summary::Parameters(all) => named.extend(all.into_iter().flat_map(|it| match it {
+                    Parameter::Openers(Some(openers)) => openers,
+                    _ => BTreeSet::new(),
+                })),
+                _ => {}
+            }
+        }
+        named
     }
 
     /// Every key that the validator needs now or may need later.

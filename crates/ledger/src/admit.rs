@@ -109,6 +109,13 @@ impl State {
         Admitting { verifier: self.verifier.clone(), gated, cores: 1, query, used }
     }
 
+    /// As [`Self::admit_many`], but it reads nothing of the senders' payments. A transfer is fit if it is
+    /// valid at the open height, and signed by keys that may sign for its sender there.
+    pub fn admit_by_keys<'a>(&self, transfers: impl Iterator<Item = &'a Transfer>) -> Admitting {
+        let (verifier, gated) = (self.verifier.clone(), self.gate_by_keys(transfers));
+        Admitting { verifier, gated, cores: 1, query: None, used: Used::default() }
+    }
+
     /// Drops the members of `order` that are holds for which even an empty block has no room.
     fn refuse_crowded_holds(&self, order: &Order, gated: &mut Gated) {
         let may_hold = order.as_dispatch().is_some() || order.holds(0).is_some();

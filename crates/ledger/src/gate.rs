@@ -145,6 +145,26 @@ impl State {
         all
     }
 
+    /// As [`Self::gate`], but it looks at no reference, and drops no member by itself.
+    pub(crate) fn gate_by_keys<'a>(
+        &self,
+        transfers: impl Iterator<Item = &'a Transfer>,
+    ) -> Vec<Gated> {
+        let (rules, transfers) = (Rules::of(self), Vec::from_iter(transfers));
+        let numbers = self.accounts.numbers(transfers.iter().map(|it| &it.order.sender));
+        let sender = |transfer, number| {
+            let account = self.accounts.record(number);
+            let claimed = self.signer((&rules, Form::Signed), transfer, &account)?;
+            let keys = claimed.unwrap_or_else(|| account.keys.to_keys());
+            Ok(Sender { number, keys, log_room: rules.log_room(&account) })
+        };
+        let gate = |(transfer, number): (_, Option<u32>)| {
+            let sender = number.ok_or(Refusal::UnknownSender).and_then(|it| sender(transfer, it));
+            Gated { number, sender: sender.map_err(Admissibility::Refused), members: Vec::new() }
+        };
+        transfers.into_iter().zip(numbers).map(gate).collect()
+    }
+
     /// The members whose references are held, each by the position of its transfer and its place there.
     /// The transfers come in `runs`, with the number of their sender.
     fn repeats<'a>(

@@ -28,6 +28,7 @@ const MAX_HEAD_BYTES: u32 = 16 << 10;
 const FIELD_OVERHEAD_BYTES: usize = 160;
 /// About what the library keeps of an answer until it has written its head.
 const UNWRITTEN_HEAD_BYTES: usize = 4 << 10;
+const NO_STORE: &str = "no-store";
 const MAX_STREAMS: u32 = 8192;
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 16 << 10;
@@ -136,6 +137,8 @@ fn answer(
             let charge = connection.charge(UNWRITTEN_HEAD_BYTES);
             response.headers_mut().insert(CACHE_CONTROL, ChargedField::value(charge));
         }
+        // A shared cache knows no token, and would show an account's answers to whoever asks next.
+        response.headers_mut().entry(CACHE_CONTROL).or_insert(HeaderValue::from_static(NO_STORE));
         Ok(response.map(|body| HeldBody::new(body, class, connection, overhead)))
     }
 }
@@ -158,7 +161,7 @@ impl ChargedField {
 
 impl AsRef<[u8]> for ChargedField {
     fn as_ref(&self) -> &[u8] {
-        b"no-store"
+        NO_STORE.as_bytes()
     }
 }
 

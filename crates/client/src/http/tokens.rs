@@ -136,6 +136,15 @@ impl Node {
         }
     }
 
+    /// For a route that shows more with a validator's or a reader's token, and asks for none.
+    pub(crate) async fn gets_overseers_token(&self) -> bool {
+        let slots = self.0.tokens.slots_for(&[], false);
+        let Some((_, slot)) = slots.iter().find(|(it, _)| it.account.is_none()) else {
+            return false;
+        };
+        self.new_tokens(&[], slot.token().as_slice()).await.is_ok_and(|it| !it.is_empty())
+    }
+
     /// The holder's token, which is fetched unless it has one that is not among the `old`.
     fn token(
         &self,

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use keyturn_api::HIDDEN_ACCOUNT;
 use keyturn_chain::control::view::{GovernanceView, ProposalView};
 use keyturn_chain::control::{Change, Grants, Proposal, ProposalId};
 use keyturn_chain::{ValidatorId, decode};
@@ -19,6 +20,7 @@ const SEQUENCES_TRIED: u64 = 4096;
 
 /// Stands in for the action of a proposal whose bytes a node does not give.
 pub const UNKNOWN_ACTION: &str = "do what this node does not prove. Ask another";
+const HIDDEN_ACTION: &str = "do what only validators and readers are shown. Give --as";
 
 /// The proposal whose id `live` has, if `view` holds enough to find it.
 pub fn derive(view: &GovernanceView, live: &ProposalView) -> Option<Proposal> {
@@ -35,7 +37,9 @@ pub fn correct(view: &mut GovernanceView) {
     let derived = Vec::from_iter(view.all_live().map(|live| derive(view, live)));
     for (live, proposal) in view.all_live_mut().zip(derived) {
         let Some(Proposal { change, activation, min_ready, deadline }) = proposal else {
-            (live.action, live.grants_root) = (UNKNOWN_ACTION.to_owned(), None);
+            let action =
+                if live.action.contains(HIDDEN_ACCOUNT) { HIDDEN_ACTION } else { UNKNOWN_ACTION };
+            (live.action, live.grants_root) = (action.to_owned(), None);
             continue;
         };
         (live.action, live.min_ready, live.deadline) =

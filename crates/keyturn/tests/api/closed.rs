@@ -1,5 +1,7 @@
 //! A closed network's API, as each kind of caller finds it.
 
+mod guesses;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

@@ -52,6 +52,8 @@ struct App {
     doorkeeper: Arc<Doorkeeper>,
     names: Names,
     reader: Reader,
+    /// Verifies the orders that come to a closed network without their senders' tokens.
+    verifier: Reader,
     admission: Arc<AdmissionShell>,
     connections: Arc<Connections>,
     shared_commits: routes::SharedCommits,
@@ -85,6 +87,7 @@ pub fn serve(handle: Handle, api: TcpListener, admin: Option<TcpListener>) -> an
             doubted,
         )),
         handle,
+        verifier: reader.for_payments()?,
         reader,
         connections: Connections::shared(clients, sharing),
         followed: Arc::default(),

@@ -2,8 +2,11 @@
 //!
 //! Every route has a [`Need`], every caller has a [`Sight`], and [`Sight::meets`] decides each read.
 
+mod cover;
 mod names;
 mod needs;
+mod orders;
+pub mod proposals;
 mod results;
 mod tokens;
 
@@ -22,6 +25,7 @@ use keyturn_api::{ApiError, ErrorCode, MAX_TOKENS, OR_ANOTHERS, TOKEN_HEADER};
 use keyturn_chain::{AccountId, AssetId};
 use keyturn_serve::extract::{Failure, discard_body};
 
+pub use self::cover::Cover;
 pub use self::names::Names;
 pub use self::needs::{Need, OnAdminAddress};
 pub use self::tokens::{Doorkeeper, is_frozen, outlook};
@@ -85,6 +89,10 @@ impl Caller {
     fn tokens(&self) -> impl Iterator<Item = &str> + Clone {
         let list = self.tokens.iter().filter_map(|it| it.to_str().ok());
         list.flat_map(|it| it.split(',')).map(str::trim).take(MAX_TOKENS)
+    }
+
+    pub fn meets(&self, need: Need<'_>) -> bool {
+        self.require(need).is_ok()
     }
 
     fn require(&self, need: Need<'_>) -> Result<Sight, Refusal> {

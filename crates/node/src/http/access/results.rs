@@ -1,7 +1,7 @@
 //! What a closed network tells whoever has submitted a transfer.
 //!
-//! The ledger judges a reference, an account's state and the height before any signature. So anyone
-//! could ask it questions with forged orders, and even `forged` would say that a reference is unused.
+//! Whoever has a signed order has no right to its sender's past by that. It gets only the receipt of an
+//! order that is new.
 
 use std::cell::LazyCell;
 
@@ -16,7 +16,7 @@ const UNTOLD: &str = "the network is closed, and tells only the sender why it ha
 
 impl Caller {
     /// Passes on to `reply` the results for `transfers` that the caller may have, and errors for the rest.
-    pub fn screening<F: Fn(Reply)>(
+    pub(super) fn screening<F: Fn(Reply)>(
         self,
         transfers: &[(u32, Transfer)],
         reply: F,
@@ -26,13 +26,13 @@ impl Caller {
             if !self.doorkeeper.is_closed() {
                 return reply(results);
             }
-            // A new payment gets by without it, and so never waits for the ledger here.
+            // The token may have ended since the request came. A new payment needs none.
             let sight = LazyCell::new(|| self.doorkeeper.sight(self.tokens()));
             let is_own = |index: u32| {
                 let (_, sender) = senders[senders.partition_point(|it| it.0 <= index) - 1];
                 sight.as_ref().is_ok_and(|(sight, _)| sight.meets(Need::Account(sender)))
             };
-            let untold = |index| (index, ErrorCode::NotPermitted.because(UNTOLD));
+            let untold = |index| (index, untold());
             let errors = match results {
                 Reply::Committed(block, mut found) => {
                     let hidden = found.extract_if(.., |(index, it)| {
@@ -67,8 +67,12 @@ impl Caller {
     }
 }
 
+pub(super) fn untold() -> ApiError {
+    ErrorCode::NotPermitted.because(UNTOLD)
+}
+
 /// The node's own trouble, without the words that may say where a reference was used.
-fn plain(code: ErrorCode) -> ApiError {
+pub(super) fn plain(code: ErrorCode) -> ApiError {
     code.because(
         "the node has no outcome for it now: send the same bytes again, or to another node",
     )

@@ -173,10 +173,11 @@ pub async fn hold(
 ) -> Answer<Json<HoldRecord>> {
     let reader = blocks.accepting(query.stale).await?;
     app.require_current(query.stale).await?;
-    let (height, proved) =
-        reader.ledger(|at| (at.height, at.state.prove_hold(&id).zip(at.header.clone())))?;
+    let (height, shown) = reader.ledger(|at| {
+        let own = at.state.hold_with_slot(&id).filter(|it| sight.meets(Need::Hold(&it.1.pledge)));
+        (at.height, own.and_then(|_| at.state.prove_hold(&id).zip(at.header.clone())))
+    })?;
     let absent = || ErrorCode::NotFound.because(format!("no hold {id} is open at {height}"));
-    let shown = proved.filter(|(proof, _)| sight.meets(Need::Hold(&proof.hold.pledge)));
     let (proof, header) = shown.ok_or_else(|| sight.blur(absent()))?;
     Ok(Json(HoldRecord::new(proof, header)))
 }

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
+use axum::response::IntoResponse;
+use axum::{Extension, Json};
 use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_api::{
     ApiError, ControlRecord, ControlSubmission, Encoded, Equivocations, ErrorCode, NetworkStatus,
@@ -15,6 +16,7 @@ use keyturn_ledger::Bundle;
 use keyturn_mempool::REOFFER_BLOCKS;
 
 use crate::http::App;
+use crate::http::access::{Caller, Need, OnAdminAddress, proposals};
 use crate::http::extract::{Answer, HeldBlocks, Payload, Query};
 use crate::reader::{Effort, Reader};
 
@@ -25,15 +27,23 @@ use crate::reader::{Effort, Reader};
 pub async fn schedule(
     State(app): State<Arc<App>>,
     Query(query): Query<StateQuery>,
+    admin: Option<Extension<OnAdminAddress>>,
+    caller: Caller,
     blocks: HeldBlocks,
-) -> Answer<Json<ScheduleReport>> {
+) -> Answer {
     let reader = blocks.accepting(query.stale).await?;
     let (eras, governance) =
         reader.ledger(|at| (at.schedule.eras(at.height), at.state.governance().clone()))?;
     // The view hashes every validator's keys.
-    let governance = reader.slowly(Effort::LEAST, move |_| Ok(governance.view())).await?;
+    let view = move |_: &_| Ok((governance.view(), governance.named_accounts()));
+    let (governance, accounts) = reader.slowly(Effort::LEAST, view).await?;
     let declined = app.seen.lock().declines.behind(&governance);
-    Ok(Json(ScheduleReport { eras, declined, governance }))
+    let hides_accounts = !(accounts.is_empty() || admin.is_some() || caller.meets(Need::Overseer));
+    let report = ScheduleReport { eras, declined, hides_accounts, governance };
+    Ok(match hides_accounts {
+        true => Json(proposals::without(&accounts, report)).into_response(),
+        false => Json(report).into_response(),
+    })
 }
 
 /// Submits a control message, and answers after the commit with its ruling.

@@ -6,7 +6,7 @@ use axum::Extension;
 use axum::extract::State;
 use keyturn_api::limits::MAX_REFERENCES;
 use keyturn_api::{BINARY, EnvelopeQuery, Envelopes, paths};
-use keyturn_chain::{AccountId, Action, Envelope, EnvelopeProof, Fact, decode, encode};
+use keyturn_chain::{AccountId, Action, Envelope, EnvelopeProof, Fact, Outcome, decode, encode};
 use keyturn_storage::receipt_at;
 use keyturn_store::ChainStore;
 
@@ -30,16 +30,20 @@ pub async fn facts(
     blocks: HeldBlocks,
     payload: Payload,
 ) -> Answer {
-    let facts: Arc<[Fact]> = decode::<Vec<_>>(&payload.bytes).map_err(malformed)?.into();
+    let facts: Vec<Fact> = decode(&payload.bytes).map_err(malformed)?;
     require_at_most(MAX_REFERENCES, "facts", facts.len())?;
+    let is_shown = |fact: &Fact, outcome| match fact {
+        Fact::Order(order) => sight.meets(Need::Transfer(order, outcome)),
+        Fact::End(pledge) => sight.meets(Need::Hold(pledge)),
+    };
+    // The log is not asked about what is another's. No outcome concerns more accounts than this one.
+    let may_be_shown = (0u32..).zip(facts).filter(|(_, it)| is_shown(it, Outcome::Settled));
+    let (places, facts): (Vec<_>, Vec<_>) = may_be_shown.unzip();
+    let facts: Arc<[Fact]> = facts.into();
     let prove = async |reader: &Reader| {
         let Some(mut proofs) = reader.prove_facts(facts.clone()).await? else { return Ok(None) };
-        proofs.inclusions.retain(|(at, inclusion)| {
-            sight.meets(match &facts[*at as usize] {
-                Fact::Order(order) => Need::Transfer(order, inclusion.entry.outcome),
-                Fact::End(pledge) => Need::Hold(pledge),
-            })
-        });
+        proofs.inclusions.retain(|(at, it)| is_shown(&facts[*at as usize], it.entry.outcome));
+        proofs.inclusions.iter_mut().for_each(|(at, _)| *at = places[*at as usize]);
         Answer::Ok((!proofs.inclusions.is_empty()).then_some(proofs))
     };
     let search = async |reader: Reader| {

@@ -1,15 +1,19 @@
 //! Tokens for passes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::{Extension, Json};
 use keyturn_api::{Encoded, ErrorCode, Token, TokenRequest, paths};
 
 use crate::http::App;
-use crate::http::access::OnAdminAddress;
+use crate::http::access::{Cover, OnAdminAddress};
 use crate::http::extract::{Answer, Payload};
 use crate::reader::Effort;
+
+/// A pass is verified only if it has the keys of an account that exists.
+const REFUSAL_COVER: Duration = Duration::from_millis(10);
 
 /// Gives a token for a signed pass. In a closed network, reads need one in the header `Keyturn-Token`.
 #[utoipa::path(
@@ -27,7 +31,12 @@ pub async fn token(
     let (signed, reader) = (Arc::new(signed), app.reader.taking(payload.connection.state()));
     let check = async || {
         let (doorkeeper, signed) = (app.doorkeeper.clone(), signed.clone());
-        reader.slowly(Effort::LEAST, move |_| Ok(doorkeeper.token_for(&signed))).await?
+        let judge = move |_: &_| Ok((Cover::of(REFUSAL_COVER), doorkeeper.token_for(&signed)));
+        let (cover, token) = reader.slowly(Effort::LEAST, judge).await?;
+        if token.is_err() {
+            cover.end().await;
+        }
+        token
     };
     match check().await {
         // The keys may have come in a block that this node has yet to see.

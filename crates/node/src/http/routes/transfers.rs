@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
@@ -16,12 +17,13 @@ use keyturn_api::{
     Submission, SubmissionAnswer, SubmissionQuery, TransferRecord, TransferResult, paths,
 };
 use keyturn_chain::{AccountId, Height, Reference, Transfer, TransferId, decode};
+use keyturn_mempool::admission::Reply;
 use keyturn_storage::receipt_at;
 use tokio::sync::mpsc::unbounded_channel;
 
 use crate::admission::Client;
 use crate::http::App;
-use crate::http::access::{Caller, Need, Sight};
+use crate::http::access::{Caller, Cover, Need, Sight};
 use crate::http::extract::{
     Answer, Form, HeldBlocks, Path, Payload, Query, failed, malformed, streamed,
 };
@@ -32,6 +34,8 @@ const FRAME_COPIES: usize = 2;
 const JSON_COPIES: usize = 8;
 /// About what a text that is no transfer takes until the answer. Admission bounds only the others.
 const MALFORMED_BYTES: usize = 512;
+/// Only its block tells whom a transfer concerns, and that may have to be read from the disk.
+const MISS_COVER: Duration = Duration::from_millis(20);
 
 /// Submits one or many signed transfers, and answers after the commit with a result for each payment.
 ///
@@ -58,7 +62,9 @@ pub async fn submit(
     app.require_caught_up()?;
     room.map_err(|error| app.name_the_cause(error))?;
     match payload.form {
-        Form::Binary => submit_binary(&app, caller, payload, query.joint_proofs.unwrap_or(false)),
+        Form::Binary => {
+            submit_binary(&app, caller, &payload, query.joint_proofs.unwrap_or(false)).await
+        }
         Form::Json if query.joint_proofs == Some(true) => {
             Err(malformed("joint_proofs: only a binary answer has those"))
         }
@@ -66,18 +72,18 @@ pub async fn submit(
     }
 }
 
-fn submit_binary(
+async fn submit_binary(
     app: &App,
     caller: Caller,
-    Payload { bytes, connection, .. }: Payload,
+    Payload { bytes, connection: caller_at, .. }: &Payload,
     joins_proofs: bool,
 ) -> Answer {
     require_at_most(
         MAX_TRANSFERS,
         "transfers",
-        u32::deserialize(&mut &*bytes).map_or(0, |count| count as usize),
+        u32::deserialize(&mut &bytes[..]).map_or(0, |count| count as usize),
     )?;
-    let transfers: Vec<Transfer> = decode(&bytes).map_err(malformed)?;
+    let transfers: Vec<Transfer> = decode(bytes).map_err(malformed)?;
     let mut payments = 0;
     let with_index = |transfer: Transfer| {
         let next = payments + transfer.order.member_count() as u32;
@@ -86,8 +92,8 @@ fn submit_binary(
     let transfers = Vec::from_iter(transfers.into_iter().map(with_index));
     // No more than one frame a payment goes in, and the connection is charged for each.
     let (frames, mut unsent) = unbounded_channel();
-    let client = Client::at(connection.address);
-    let reply = caller.screening(&transfers, move |reply| {
+    let connection = caller_at.clone();
+    let reply = move |reply: Reply| {
         let Some(room) = connection.reserve(FRAME_COPIES * reply.quoted_bytes()) else { return };
         let bytes = match joins_proofs {
             true => frame(&reply.with_joint_proof()),
@@ -95,8 +101,8 @@ fn submit_binary(
         };
         drop(room);
         drop(frames.send(connection.hold(bytes.into())));
-    });
-    app.admission.submit(client, transfers, reply);
+    };
+    app.hand_in((caller, caller_at), transfers, reply).await?;
     let frames = stream::poll_fn(move |context| {
         unsent.poll_recv(context).map(|frame| frame.map(Ok::<_, Infallible>))
     });
@@ -146,12 +152,12 @@ async fn settle(
     let _errors = payload.connection.reserve(MALFORMED_BYTES * unparsed).ok_or_else(closed)?;
     let (sender, mut progress) = unbounded_channel();
     let connection = payload.connection.clone();
-    let reply = caller.screening(&transfers, move |reply| {
+    let reply = move |reply: Reply| {
         if let Some(room) = connection.reserve(JSON_COPIES * reply.quoted_bytes()) {
             drop(sender.send((reply.with_paths(), room)));
         }
-    });
-    app.admission.submit(Client::at(payload.connection.address), transfers, reply);
+    };
+    app.hand_in((caller, &payload.connection), transfers, reply).await?;
     let failure = |error| TransferResult::Failed { error, first: None };
     let mut results: Vec<_> = parsed.iter().map(|one| one.clone().err().map(failure)).collect();
     let mut charges = Vec::new();
@@ -233,7 +239,14 @@ pub async fn transfer(
         let miss = reader.find_transfer(absent).await.err();
         Err(sight.blur(miss.unwrap_or_else(|| Need::AnyAccount.refusal())).into())
     };
-    blocks.find(search).await
+    let covered = async |reader: Reader| {
+        let (cover, found) = (Cover::of(MISS_COVER), search(reader).await);
+        if found.is_err() && sight != Sight::Everything {
+            cover.end().await;
+        }
+        found
+    };
+    blocks.find(covered).await
 }
 
 /// The sender's newest transfer with this reference, and its receipt.
