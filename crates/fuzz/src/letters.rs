@@ -8,10 +8,7 @@ use keyturn_chain::{
     Reference, Register, Role, Row,
 };
 use keyturn_crypto::{MemberSecret, ProtocolVersion, Salt};
-use keyturn_iso20022::{
-    Answer, Currency, Directory, Kind, Message, Plaintext, Recipient, Return, Scheme, Telling,
-    enquiries,
-};
+use keyturn_iso20022::{Currency, Directory, Other, Plaintext, Recipient, Scheme, Submission};
 
 const RECEIVER: AccountId = AccountId([1; 32]);
 const SENDER: AccountId = AccountId([2; 32]);
@@ -33,14 +30,20 @@ static BANK: LazyLock<(MemberSecret, Currency, Directory)> = LazyLock::new(|| {
 
 pub fn check(input: &[u8]) {
     drop(Plaintext::unpack(input));
-    let Some(kind) = Kind::of(input) else { return };
-    if let Ok(document) = String::from_utf8(input.to_vec()) {
-        let plaintext = Plaintext { salt: Salt([1; 32]), kind: kind.name().to_owned(), document };
+    for kind in ["pacs.008", "pacs.004", "camt.056", "camt.029"] {
+        let Ok(document) = String::from_utf8(input.to_vec()) else { break };
+        let plaintext = Plaintext { salt: Salt([1; 32]), kind: kind.to_owned(), document };
         let (commitment, purpose) = (plaintext.commitment().unwrap_or_default(), Purpose::Tell);
         let message = keyturn_chain::Message { receiver: RECEIVER, commitment, purpose };
         drop(receive(&plaintext, Reference([0; 16]), &Action::Message(message.into())));
     }
-    for (plaintext, reference, action) in sealed(input, kind).unwrap_or_default() {
+    for (plaintext, reference, action) in sealed(input).unwrap_or_default() {
+        let Action::Message(order) = &action else {
+            unreachable!("only a message has a plaintext")
+        };
+        let recipient = Recipient { account: RECEIVER, currency: &BANK.1, directory: &BANK.2 };
+        let Ok(packed) = recipient.pack(&plaintext, (SENDER, reference), order) else { continue };
+        let plaintext = Plaintext::unpack(&packed).expect("it was packed");
         let listed =
             receive(&plaintext, reference, &action).expect("an honest message has no problem");
         let again = Plaintext { document: listed, ..plaintext.clone() };
@@ -49,20 +52,18 @@ pub fn check(input: &[u8]) {
 }
 
 /// What a gateway would send for `input`.
-fn sealed(
-    input: &[u8],
-    kind: Kind,
-) -> keyturn_iso20022::Result<Vec<(Plaintext, Reference, Action)>> {
+fn sealed(input: &[u8]) -> keyturn_iso20022::Result<Vec<(Plaintext, Reference, Action)>> {
     let (secret, currency, directory) = &*BANK;
     let mut all = Vec::new();
-    match kind {
-        Kind::Report => drop(Answer::parse(input)?),
-        Kind::Enquiry => {
-            enquiries(input)?.iter().for_each(|it| drop(it.references(directory, &SENDER)))
+    let now = "2027-01-05T00:00Z[UTC]".parse().expect("it is a time");
+    match Submission::parse(input)? {
+        Submission::Other(Other::Answers(_), _) => {}
+        Submission::Other(Other::Enquiries(all), _) => {
+            for it in all {
+                drop((it.original.references(directory, &SENDER), it.asked(&SENDER, directory)));
+            }
         }
-        Kind::Transfer => {
-            let (message, now) =
-                (Message::parse(input)?, "2027-01-05T00:00Z[UTC]".parse().expect("it is a time"));
+        Submission::Transfers(message) => {
             let (first_version, answer_within) = (ProtocolVersion::V7, Default::default());
             let scheme = Scheme {
                 account: SENDER,
@@ -74,18 +75,16 @@ fn sealed(
                 answer_within,
             };
             let plan = scheme.plan(&message)?;
-            message
-                .objection_of(&SENDER, directory)
-                .or(plan[0].objection.clone())
-                .map_or(Ok(()), Err)?;
+            let own = message.objection_of(&SENDER, directory).or(plan[0].objection.clone());
+            own.map_or(Ok(()), Err)?;
             for it in plan {
                 let unpacked =
                     it.delivery.map(|it| Plaintext::unpack(&it.plaintext).expect("it was packed"));
                 all.extend(unpacked.map(|plaintext| (plaintext, it.reference, it.action)));
             }
         }
-        Kind::Return => {
-            for it in Return::parse(input)? {
+        Submission::Other(Other::Returns(returns), _) => {
+            for it in returns {
                 let reference = it
                     .original
                     .references(directory, &RECEIVER)
@@ -94,12 +93,12 @@ fn sealed(
                 let (amount, details) = (Amount(9999), Details::NONE);
                 let payment =
                     Pledge { sender: RECEIVER, reference, receiver: SENDER, amount, details };
-                let attempt = it.of(&payment, currency, directory)?.attempt(2, secret);
+                let attempt = it.of(&payment, currency, directory, &now)?.attempt(2, secret);
                 all.push((attempt.plaintext, attempt.reference, attempt.message));
             }
         }
-        Kind::Recall | Kind::Resolution => {
-            for it in Telling::parse(input, kind)? {
+        Submission::Other(Other::Tellings(tellings), _) => {
+            for it in tellings {
                 let (action, plaintext) = it.order(SENDER, it.receiver(directory)?, secret);
                 all.push((plaintext, it.reference(RECEIVER), action));
             }
@@ -199,7 +198,7 @@ mod tests {
 
     #[test]
     fn the_seeds_are_valid_enough_to_be_sealed() {
-        let letters = |it: &Vec<u8>| Some(sealed(it, Kind::of(it)?).unwrap().len());
+        let letters = |it: &Vec<u8>| Some(sealed(it).ok()?.len());
         assert_eq!(Vec::from_iter(seeds().iter().filter_map(letters)), [1, 0, 1, 0, 2, 1]);
     }
 }

@@ -1,10 +1,10 @@
-//! A bank's pacs.002, which accepts or declines credit transfers, and its pacs.028, which asks about them.
+//! A bank's pacs.002, which accepts or declines credit transfers.
 
 use itertools::Itertools;
 use keyturn_chain::{ReasonCode, Verdict};
 
 use crate::tree::{Document, Element};
-use crate::{Error, Kind, MAX_TRANSACTIONS, Original, Result};
+use crate::{Error, MAX_TRANSACTIONS, Original, Result};
 
 /// What the paid bank says of one credit transfer.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -16,8 +16,7 @@ pub struct Answer {
 
 impl Answer {
     /// Those of a pacs.002. One with no transactions answers by the status of each group.
-    pub fn parse(bytes: &[u8]) -> Result<Vec<Self>> {
-        let Document { body, .. } = Document::parse(bytes, Kind::Report)?;
+    pub(crate) fn all_of(Document { body, .. }: &Document) -> Result<Vec<Self>> {
         let groups = Vec::from_iter(body.all("OrgnlGrpInfAndSts"));
         let transactions = Vec::from_iter(body.all("TxInfAndSts"));
         let answers = match (&groups[..], transactions.is_empty()) {
@@ -59,17 +58,6 @@ fn reason(givers: [&Element; 2]) -> Result<ReasonCode> {
         }
     }
     Err(Error::new("RJCT needs a reason in StsRsnInf/Rsn/Cd, such as AC04"))
-}
-
-/// The transactions whose status a pacs.028 asks for.
-pub fn enquiries(bytes: &[u8]) -> Result<Vec<Original>> {
-    let Document { body, .. } = Document::parse(bytes, Kind::Enquiry)?;
-    let (groups, nothing) = (Vec::from_iter(body.all("OrgnlGrpInf")), Element::default());
-    let only = groups.iter().copied().exactly_one().ok();
-    match &Vec::from_iter(body.all("TxInf"))[..] {
-        [] => each(&groups, |group| Original::read(&nothing, Some(group))),
-        transactions => each(transactions, |it| Original::read(it, only)),
-    }
 }
 
 /// Reads a message's `transactions`. An error says which one it is about.

@@ -29,6 +29,8 @@ pub struct Directory {
     unpadded: HashMap<String, BTreeSet<String>>,
     /// Each id's former accounts, with their clearing systems.
     former: HashMap<String, Vec<(Option<String>, AccountId)>>,
+    /// The accounts that each account's agents have had before.
+    predecessors: HashMap<AccountId, BTreeSet<AccountId>>,
     mailboxes: HashMap<AccountId, Reach>,
     is_register: bool,
 }
@@ -89,6 +91,14 @@ impl Directory {
                 false => new.former.entry(normal(id)).or_default().push((system, *account)),
             }
         }
+        for (id, former) in &new.former {
+            for (system, account) in former {
+                let present = new.accounts.get(id).and_then(|it| it.get(system));
+                if let Some(present) = present.filter(|it| *it != account) {
+                    new.predecessors.entry(*present).or_default().insert(*account);
+                }
+            }
+        }
         for Mailbox { account, key, .. } in register.rows.iter().filter_map(Row::mailbox) {
             let key = key.clone().filter(MessageKey::is_usable);
             new.mailboxes.insert(*account, key.map_or(Reach::Shut, |it| Reach::Sealed(it.into())));
@@ -112,6 +122,30 @@ impl Directory {
             all.extend(current.chain(former).filter(|it| may_be(it.0)).map(|it| *it.1));
         }
         all.into_iter().unique().collect()
+    }
+
+    /// The accounts from which the issuer has moved an agent to `account`. Its references have stayed there.
+    pub fn predecessors(&self, account: &AccountId) -> Vec<AccountId> {
+        self.predecessors.get(account).into_iter().flatten().copied().collect()
+    }
+
+    /// Whether a message that names these `senders` is in another bank's name, if `account` sends it. Only
+    /// a register shows that.
+    pub fn is_anothers(&self, account: &AccountId, senders: &[String]) -> bool {
+        let is_listed = |id: &String| {
+            self.accounts.contains_key(id)
+                || (is_bic(id) && self.accounts.contains_key(&normal(&id[..8])))
+        };
+        self.is_register
+            && !senders.iter().any(|id| self.may_be_of(account, id))
+            && senders.iter().any(is_listed)
+    }
+
+    /// Whether `account` has had any of `ids`, or the head office of one.
+    pub(crate) fn has_had(&self, account: &AccountId, ids: &[String]) -> bool {
+        let offices = ids.iter().filter(|id| is_bic(id)).map(|id| normal(&id[..8]));
+        let former = ids.iter().cloned().chain(offices).filter_map(|id| self.former.get(&id));
+        former.flatten().any(|it| it.1 == *account)
     }
 
     /// Every account that it knows.
@@ -175,9 +209,11 @@ impl Directory {
     }
 
     fn find(&self, agent: &Agent) -> Result<AccountId, Miss> {
-        let of_bics = agent.bics.iter().filter_map(|it| self.accounts.get(it));
+        // A register's row with a clearing system has a member id, even if that is spelt like a BIC.
+        let rows = agent.bics.iter().filter_map(|it| self.accounts.get(it)).flatten();
+        let of_bics = rows.filter(|it| it.0.is_none() || !self.is_register).map(|it| it.1);
         let of_member = self.account_of_member(agent);
-        let accounts = of_bics.flat_map(HashMap::values).chain(of_member.iter().flatten()).dedup();
+        let accounts = of_bics.chain(of_member.iter().flatten()).dedup();
         let cause = match (accounts.at_most_one(), &of_member, agent.ids().join(" and ")) {
             (Ok(Some(account)), ..) => return Ok(*account),
             (.., ids) if ids.is_empty() => {
@@ -280,7 +316,7 @@ fn spoiling(id: &str, system: Option<&str>) -> Option<String> {
 }
 
 /// A bank as a message names it.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(crate) struct Agent {
     bics: Vec<String>,
     member: Option<String>,
@@ -309,6 +345,14 @@ impl Agent {
         Ok(Self::new(texts))
     }
 
+    /// The one at `role` in a `transaction`, or else in the group header of the message's `body`.
+    pub fn inherited(transaction: &Element, body: &Element, role: &str) -> Result<Self> {
+        match transaction.find(role)? {
+            Some(_) => Self::at(transaction, role),
+            None => Self::at(body, &format!("GrpHdr/{role}")),
+        }
+    }
+
     fn new([bic, old_bic, member, system, own_system]: [Option<&str>; 5]) -> Self {
         Self {
             bics: bic.into_iter().chain(old_bic).map(normal).collect(),
@@ -320,6 +364,10 @@ impl Agent {
     /// A BIC comes first.
     pub fn ids(&self) -> impl Iterator<Item = &str> {
         self.bics.iter().chain(&self.member).map(String::as_str)
+    }
+
+    pub fn id_list(&self) -> Vec<String> {
+        self.ids().map(str::to_owned).collect()
     }
 
     /// Whether it has an id of the same kind as `id` that names another bank.

@@ -105,12 +105,3 @@ pub(crate) fn may_name_sender(path: &str) -> bool {
     roles.contains(&split(path).0)
         && ["/BICFI", "/BIC", "/MmbId"].iter().any(|id| path.ends_with(id))
 }
-
-/// Whether an element outside the body shows that the document is more than a pacs.008 in an envelope.
-/// `definition` is the ISO 20022 message in whose namespace it is.
-pub(crate) fn is_of_another_message(name: &str, definition: Option<&str>) -> bool {
-    let is_own = |it: &str| ["pacs.008.", "head.", "nvlp."].iter().any(|own| it.starts_with(own));
-    !definition.is_none_or(is_own)
-        || name.starts_with("Orgnl")
-        || matches!(name, "SplmtryData" | "GrpHdr" | "CdtTrfTxInf")
-}

@@ -2,11 +2,6 @@
 
 use std::fmt;
 
-use quick_xml::Reader;
-use quick_xml::events::Event;
-
-use crate::scan::decoded;
-
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
     Transfer,
@@ -48,22 +43,9 @@ impl Kind {
         Self::ALL.into_iter().find(|it| it.names().1 == name).or(first)
     }
 
-    /// That of the first message in a document. It checks nothing else.
-    pub fn of(bytes: &[u8]) -> Option<Self> {
-        let text = decoded(bytes).ok()?;
-        let mut reader = Reader::from_str(&text);
-        for _ in 0..text.len() {
-            match reader.read_event().ok()? {
-                Event::Start(tag)
-                    if let Some(it) = Self::of_body(tag.local_name().into_inner()) =>
-                {
-                    return Some(it);
-                }
-                Event::Eof => break,
-                _ => {}
-            }
-        }
-        None
+    /// The one whose name `text` has, such as `pacs.008.001.08`.
+    pub(crate) fn within(text: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|it| text.contains(it.name()))
     }
 }
 

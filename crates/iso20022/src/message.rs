@@ -3,11 +3,11 @@
 use keyturn_chain::AccountId;
 
 use crate::money::Decimal;
-use crate::plan::{only_transaction, paid_agent};
+use crate::plan::{only_transaction, paid_agent, senders};
 use crate::report::{Code, Fault};
-use crate::scan::{Fields, Scanned, scan};
+use crate::scan::{Fields, Scanned};
 use crate::tree::Document;
-use crate::{Directory, Error, Kind, Result};
+use crate::{Directory, Error, Kind, Result, Submission};
 
 const FOREIGN: &str =
     "neither InstgAgt nor DbtrAgt is an agent that the directory gives this gateway's account";
@@ -25,7 +25,13 @@ impl PartialEq for Message {
 
 impl Message {
     pub fn parse(bytes: &[u8]) -> Result<Self> {
-        let scanned = scan(bytes)?;
+        match Submission::parse(bytes)? {
+            Submission::Transfers(message) => Ok(message),
+            Submission::Other(..) => Err(Error::new("it is no pacs.008")),
+        }
+    }
+
+    pub(crate) fn new(scanned: Scanned, bytes: &[u8]) -> Result<Self> {
         match ["MsgId", "NbOfTxs"].into_iter().find(|it| scanned.header.get(it).is_none()) {
             Some(missing) => Err(Error::new(format_args!("GrpHdr has no {missing}"))),
             None => Ok(Self(scanned, bytes.into())),
@@ -43,9 +49,14 @@ impl Message {
         let Scanned { header, transactions, .. } = &self.0;
         let names_sender =
             |fields: &Fields| fields.senders.iter().any(|id| directory.may_be_of(sender, id));
-        let is_sent = !directory.has_agent(sender) || names_sender(header);
+        let is_sent = names_sender(header);
         transactions.iter().enumerate().find_map(|(at, fields)| {
-            let foreign = (!is_sent && !names_sender(fields)).then(|| FOREIGN.to_owned());
+            let must_name = || {
+                directory.has_agent(sender)
+                    || directory.is_anothers(sender, &senders(header, fields))
+            };
+            let foreign =
+                (!is_sent && !names_sender(fields) && must_name()).then(|| FOREIGN.to_owned());
             let cause = foreign.or_else(|| directory.doubt(&paid_agent(header, fields)))?;
             Some(Error::new(cause).in_transaction(at))
         })

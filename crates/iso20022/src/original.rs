@@ -69,7 +69,7 @@ pub struct Original {
 /// An amount as a message gives it.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct Sum {
-    currency: String,
+    pub currency: String,
     pub value: Decimal,
 }
 
@@ -111,7 +111,7 @@ impl Original {
     }
 
     /// The reference that it gives outright.
-    pub(crate) fn reference(&self) -> Option<Reference> {
+    pub fn reference(&self) -> Option<Reference> {
         self.ids.uetr.map(|it| Reference(it.into_bytes())).or(self.clearing_reference)
     }
 
@@ -136,6 +136,11 @@ impl Original {
         directory.accounts_ever(&self.debtor_agent)
     }
 
+    pub fn has_amount(&self) -> bool {
+        self.sum.is_some()
+    }
+
+    /// `None` also if it has one that an account of this currency cannot pay.
     pub fn amount(&self, currency: &Currency) -> Option<Amount> {
         self.sum.as_ref()?.units(currency)
     }

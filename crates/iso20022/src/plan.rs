@@ -21,7 +21,9 @@ use crate::report::{Code, Fault};
 use crate::scan::Fields;
 use crate::summary::{Summary, mark_of, old_mark_of};
 use crate::tree::Document;
-use crate::{Currency, Directory, Error, Instruction, Kind, Message, Plaintext, Reach, due};
+use crate::{
+    Currency, Directory, Error, Instruction, Kind, Message, Plaintext, Reach, Recipient, due,
+};
 
 /// How one account takes messages.
 #[derive(Debug, Clone)]
@@ -126,18 +128,22 @@ impl Scheme<'_> {
             return Ok(());
         }
         let (shell, transactions) = message.document()?.split("CdtTrfTxInf");
+        shell.document.loss.clone().map_or(Ok(()), Err)?;
         shell.require_copies(transactions.len())?;
         if transactions.len() != plan.len() {
             return Err(Error::new("a transaction is in another namespace than its message"));
         }
         for (at, (it, transaction)) in plan.iter_mut().zip(transactions).enumerate() {
-            if let (Action::Message(_), Reach::Sealed(key)) = (&it.action, &it.intent.reach) {
+            if let (Action::Message(order), Reach::Sealed(key)) = (&it.action, &it.intent.reach) {
                 let mut document =
                     shell.around(transaction, ["IntrBkSttlmAmt", "TtlIntrBkSttlmAmt"]);
                 let delivery = document.write_to_deliver().and_then(|xml| {
                     let deadline = self.answer_by(&document)?;
+                    let plaintext = Plaintext::of(self.salt(it.reference), Kind::Transfer, xml);
+                    let Self { currency, directory, .. } = *self;
+                    let recipient = Recipient { account: order.receiver, currency, directory };
                     let plaintext =
-                        Plaintext::of(self.salt(it.reference), Kind::Transfer, xml).pack()?;
+                        recipient.pack(&plaintext, (self.account, it.reference), order)?;
                     Ok(Delivery { key: key.clone(), plaintext, deadline })
                 });
                 it.delivery = Some(delivery.map_err(|cause| cause.in_transaction(at))?);
@@ -177,6 +183,7 @@ pub(crate) struct Delivered<'a> {
     pub fields: &'a Fields,
     pub reference: Reference,
     pub agent: Agent,
+    pub senders: Vec<String>,
     /// What its commitment covers.
     pub content: String,
 }
@@ -187,7 +194,17 @@ pub(crate) fn only_transaction(message: &Message) -> Result<Delivered<'_>, Error
     };
     let Name { reference, by_id, .. } = Name::of(fields).map_err(Error::new)?;
     let content = fields.content.canonical(&header.content, by_id.is_none());
-    Ok(Delivered { fields, reference, agent: paid_agent(header, fields), content })
+    Ok(Delivered {
+        fields,
+        reference,
+        agent: paid_agent(header, fields),
+        senders: senders(header, fields),
+        content,
+    })
+}
+
+pub(crate) fn reference_of(fields: &Fields) -> Option<Reference> {
+    Some(Name::of(fields).ok()?.reference)
 }
 
 /// `MsgId` changes on a resend and `EndToEndId` repeats, so neither names a payment.
@@ -220,6 +237,11 @@ impl<'a> Name<'a> {
         require_ordinary(reference)?;
         Ok(Self { text, reference, by_id })
     }
+}
+
+/// The ids of the agents that may have sent a transaction.
+pub(crate) fn senders(header: &Fields, fields: &Fields) -> Vec<String> {
+    [&header.senders[..], &fields.senders].concat()
 }
 
 /// The instructed agent, or the creditor's if the message instructs none.

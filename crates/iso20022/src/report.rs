@@ -5,6 +5,7 @@ use std::fmt::Display;
 use itertools::Itertools;
 use keyturn_chain::{Outcome, Reason, ReasonCode, Reference};
 
+use crate::plan::reference_of;
 use crate::xml::{Xml, uetr};
 use crate::{Ids, Message, Proved};
 
@@ -120,8 +121,12 @@ impl Message {
         let (header, transactions) = (&self.0.header, &self.0.transactions);
         assert_eq!(statuses.len(), transactions.len(), "each transaction has a status");
         let message = (header.get("MsgId").expect("a message has one"), &*self.0.definition);
-        let reported =
-            |(fields, status)| Reported { message, ids: Ids::of(fields), reference: None, status };
+        let reported = |(fields, status)| Reported {
+            message,
+            ids: Ids::of(fields),
+            reference: reference_of(fields),
+            status,
+        };
         write_report(&Vec::from_iter(transactions.iter().zip(statuses).map(reported)), id, now_ms)
     }
 }

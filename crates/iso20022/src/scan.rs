@@ -1,37 +1,24 @@
-//! One pass over the XML of a pacs.008, which keeps the fields that decide a payment, and notes any
+//! One pass over the body of a pacs.008, which keeps the fields that decide a payment, and notes any
 //! element that it does not know.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use keyturn_names::normal_agent;
-use quick_xml::escape::resolve_xml_entity;
-use quick_xml::events::{BytesRef, BytesStart, Event};
-use quick_xml::name::ResolveResult;
-use quick_xml::{NsReader, XmlVersion};
+use quick_xml::XmlVersion;
+use quick_xml::events::BytesStart;
+use quick_xml::name::{NamespaceResolver, ResolveResult};
 
 use crate::content::{Content, Writer};
 use crate::elements::{self, Kind, Text};
+use crate::envelope::{Body, Envelope, definition};
 use crate::{Error, Result};
 
-pub const MAX_BYTES: usize = 16 << 20;
-pub const MAX_DEPTH: usize = 32;
 pub const MAX_TRANSACTIONS: usize = 10_000;
 /// The longest tag with its attributes, and the longest field with its white space.
 const MAX_PIECE_BYTES: usize = 16 << 10;
 /// The type `Max35Text`. Of the other fields that are kept, only a UETR needs more.
 pub(crate) const MAX_FIELD_CHARS: usize = 35;
-
-pub(crate) const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:";
-/// How the name of a message is built of letters and digits.
-const FORM: &str = "aaaa.000.000.00";
-/// No longer one is searched for that name, since each element would repeat the search.
-const MAX_NAMESPACE_BYTES: usize = 256;
-/// The first version names its body after itself.
-const BODIES: [&str; 2] = ["FIToFICstmrCdtTrf", "pacs.008.001.01"];
-const COPY_MARK: &str = "/AppHdr/CpyDplct";
-const DEFINITION: &str = "/AppHdr/MsgDefIdr";
 
 /// The group header, or one transaction.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -50,6 +37,12 @@ pub(crate) struct Fields {
 }
 
 impl Fields {
+    /// Those of another kind of message, which has only this settlement date.
+    pub fn settling_on(day: Option<&str>) -> Self {
+        let texts = day.map(|it| ("IntrBkSttlmDt".to_owned(), it.to_owned()));
+        Self { texts: texts.into_iter().collect(), ..Self::default() }
+    }
+
     /// The trimmed text at `path`, unless that is empty.
     pub fn get(&self, path: &str) -> Option<&str> {
         let kind = || elements::in_header(path).or(elements::in_transaction(path));
@@ -74,11 +67,10 @@ pub(crate) struct Scanned {
 }
 
 #[derive(Default)]
-struct Scanner {
+pub(crate) struct Scanner {
     /// The local names of the open elements, each after a slash.
     path: String,
     depth: usize,
-    has_root: bool,
     place: Place,
     field: Option<Field>,
     objection: Option<Error>,
@@ -100,7 +92,7 @@ struct Field {
 #[derive(Default, Clone, Copy)]
 enum Place {
     #[default]
-    BeforeBody,
+    Outside,
     InBody {
         body: usize,
     },
@@ -111,108 +103,102 @@ enum Place {
     InSupplement {
         body: usize,
     },
-    AfterBody,
 }
 
-/// The text of a document in UTF-8 or UTF-16.
-pub(crate) fn decoded(bytes: &[u8]) -> Result<Cow<'_, str>> {
-    if bytes.len() > MAX_BYTES {
-        return Err(Error::new(format_args!("a message may have {MAX_BYTES} bytes")));
-    }
-    // XML fixes a document's first character, so that shows UTF-16 where no byte order mark does.
-    let encoding = match bytes {
-        [b'<', 0, ..] => encoding_rs::UTF_16LE,
-        [0, b'<', ..] => encoding_rs::UTF_16BE,
-        _ => encoding_rs::UTF_8,
-    };
-    Ok(encoding.decode(bytes).0)
-}
-
-/// Says where in `text` the `reader` has met `cause`.
-pub(crate) fn at_line(text: &str, reader: &NsReader<&[u8]>, cause: Error) -> Error {
-    let read = text.bytes().take(reader.buffer_position() as usize);
-    Error::new(format_args!("line {}: {cause}", 1 + read.filter(|&it| it == b'\n').count()))
-}
-
-pub(crate) fn scan(bytes: &[u8]) -> Result<Scanned> {
-    let text = decoded(bytes)?;
-    let (mut reader, mut scanner) = (NsReader::from_str(&text), Scanner::default());
-    reader.config_mut().expand_empty_elements = true;
-    scanner.read(&mut reader).map_err(|cause| at_line(&text, &reader, cause))?;
-    let Scanner { definition, mut parts, objection, .. } = scanner;
-    if parts.len() < 2 {
-        return Err(Error::new("it is no pacs.008, since it has no FIToFICstmrCdtTrf/CdtTrfTxInf"));
-    }
-    let mut header = parts.remove(0);
-    // Each transaction's commitment hashes these again.
-    if header.content.keep_inherited() > MAX_PIECE_BYTES {
-        return Err(Error::new("the agents and PmtTpInf of GrpHdr may have 16 KiB"));
-    }
-    Ok(Scanned { definition, header, transactions: parts, objection })
-}
-
-impl Scanner {
-    fn read(&mut self, reader: &mut NsReader<&[u8]>) -> Result<()> {
-        loop {
-            match reader.read_resolved_event().map_err(Error::new)? {
-                (space, Event::Start(tag)) => self.open(&space, &tag)?,
-                (_, Event::End(_)) => self.close()?,
-                (_, Event::Text(text)) => self.text(&text)?,
-                (_, Event::CData(text)) => self.text(&text)?,
-                (_, Event::GeneralRef(name)) => self.text(&resolved(&name)?)?,
-                (_, Event::DocType(_)) => return Err(Error::new("a DTD is not allowed")),
-                (_, Event::Eof) if self.depth > 0 => return Err(Error::new("it is cut short")),
-                (_, Event::Eof) => return Ok(()),
-                (_, Event::Empty(_)) => unreachable!("the reader expands empty elements"),
-                (_, Event::Comment(_) | Event::Decl(_) | Event::PI(_)) => {}
-            }
-        }
-    }
-
-    fn open(&mut self, space: &ResolveResult, tag: &BytesStart) -> Result<()> {
-        let name = tag.local_name().into_inner();
+impl Body for Scanner {
+    fn open(&mut self, spaces: &NamespaceResolver, tag: &BytesStart) -> Result<()> {
+        let (space, name) = spaces.resolve_element(tag.name());
+        let name = name.into_inner();
         if let Some(Field { path, kind: Text::Essential, .. }) = &self.field {
             return Err(Error::new(format_args!("{path} must hold only text")));
-        } else if self.depth == MAX_DEPTH {
-            return Err(Error::new(format_args!("elements may be nested {MAX_DEPTH} deep")));
         } else if tag.len() > MAX_PIECE_BYTES || name.contains('/') {
             return Err(Error::new("a tag is malformed, or longer than 16 KiB"));
-        } else if self.depth == 0 && std::mem::replace(&mut self.has_root, true) {
-            return Err(Error::new("a second document follows the first"));
         }
         self.depth += 1;
         self.path.extend(["/", name]);
         match self.place {
-            Place::BeforeBody if BODIES.contains(&name) => {
-                self.place = Place::InBody { body: self.path.len() }
-            }
-            _ if BODIES.contains(&name) => {
+            Place::Outside => self.place = Place::InBody { body: self.path.len() },
+            _ if crate::Kind::of_body(name) == Some(crate::Kind::Transfer) => {
                 return Err(Error::new("send one pacs.008 in each request"));
             }
             Place::InBody { body } if name == "SplmtryData" => {
                 self.place = Place::InSupplement { body }
             }
             Place::InBody { body } => {
-                self.begin_part(space, name)?;
+                self.begin_part(&space, name)?;
                 self.place = Place::InPart { body, part: self.path.len() };
             }
-            Place::InPart { part, .. } => self.begin_element(part, space, tag)?,
-            _ if self.path.ends_with(COPY_MARK) => {
-                self.begin_field(COPY_MARK.into(), Text::Essential)
-            }
+            Place::InPart { part, .. } => self.begin_element(part, &space, tag)?,
             Place::InSupplement { .. } => {}
-            _ if elements::is_of_another_message(name, definition(space)) => {
-                let other = definition(space).unwrap_or("another message");
-                self.object(format_args!(
-                    "it is no plain pacs.008, since it has {name:.40} of {other}"
-                ));
+        }
+        Ok(())
+    }
+
+    fn text(&mut self, _: &NamespaceResolver, text: &str) -> Result<()> {
+        self.writer.text(text);
+        match (&mut self.field, self.place) {
+            (Some(field), _) if field.text.len() + text.len() > MAX_PIECE_BYTES => {
+                return Err(too_long(&field.path));
             }
-            _ if self.path.ends_with(DEFINITION) => {
-                self.begin_field(DEFINITION.into(), Text::Condition)
+            (Some(field), _) => field.text.push_str(text),
+            _ if text.trim().is_empty() => {}
+            (_, Place::InPart { part, .. }) if self.objection.is_none() => {
+                if let (path, Some(Kind::Group)) = self.element(part) {
+                    self.object(format!("{path} must hold only elements"));
+                }
             }
             _ => {}
         }
         Ok(())
+    }
+
+    fn close(&mut self) -> Result<()> {
+        if let Some(field) = self.field.take_if(|it| it.depth == self.depth) {
+            match (field.kind, self.keep(field)) {
+                (Text::Condition, Err(cause)) => self.object(cause),
+                (_, kept) => kept?,
+            }
+        }
+        if let Place::InPart { part, .. } = self.place {
+            let fields = self.parts.last_mut().expect("one is open");
+            match self.path.get(part + 1..) {
+                Some(path) => {
+                    let id = elements::may_name_sender(path).then(|| self.writer.last_text());
+                    fields.senders.extend(id.map(normal_agent));
+                    self.writer.close(path);
+                }
+                None => fields.content = self.writer.finish(),
+            }
+        }
+        self.path.truncate(self.path.rfind('/').expect("the reader matches each end tag"));
+        self.depth -= 1;
+        self.place = match self.place {
+            Place::InBody { .. } => Place::Outside,
+            Place::InPart { body, .. } | Place::InSupplement { body }
+                if body == self.path.len() =>
+            {
+                Place::InBody { body }
+            }
+            same => same,
+        };
+        Ok(())
+    }
+}
+
+impl Scanner {
+    /// All of the body, which `envelope` was around.
+    pub fn finish(self, envelope: Envelope) -> Result<Scanned> {
+        let Self { definition, mut parts, objection, .. } = self;
+        if parts.len() < 2 {
+            return Err(Error::new("it is no pacs.008, since it has no CdtTrfTxInf"));
+        }
+        let mut header = parts.remove(0);
+        // Each transaction's commitment hashes these again.
+        if header.content.keep_inherited() > MAX_PIECE_BYTES {
+            return Err(Error::new("the agents and PmtTpInf of GrpHdr may have 16 KiB"));
+        }
+        let objection = envelope.objection.or(objection);
+        Ok(Scanned { definition, header, transactions: parts, objection })
     }
 
     fn begin_part(&mut self, space: &ResolveResult, name: &str) -> Result<()> {
@@ -248,10 +234,6 @@ impl Scanner {
         });
     }
 
-    fn begin_field(&mut self, path: String, kind: Text) {
-        self.field = Some(Field { path, kind, depth: self.depth, text: String::new() });
-    }
-
     fn begin_element(
         &mut self,
         part: usize,
@@ -266,7 +248,8 @@ impl Scanner {
             self.object(format!("the gateway cannot act on {path}, and does not pass over it"));
         }
         if let Some(Kind::Text(kind)) = kind {
-            self.begin_field(self.path[part + 1..].to_owned(), kind);
+            let path = self.path[part + 1..].to_owned();
+            self.field = Some(Field { path, kind, depth: self.depth, text: String::new() });
         }
         self.writer.open(tag.local_name().into_inner(), tag);
         let (path, fields) = (&self.path[part + 1..], self.parts.last_mut().expect("one is open"));
@@ -287,71 +270,8 @@ impl Scanner {
         Ok(())
     }
 
-    fn text(&mut self, text: &str) -> Result<()> {
-        self.writer.text(text);
-        match (&mut self.field, self.place) {
-            (Some(field), _) if field.text.len() + text.len() > MAX_PIECE_BYTES => {
-                return Err(too_long(&field.path));
-            }
-            (Some(field), _) => field.text.push_str(text),
-            _ if text.trim().is_empty() => {}
-            _ if self.depth == 0 => return Err(Error::new("it is not XML")),
-            (_, Place::InPart { part, .. }) if self.objection.is_none() => {
-                if let (path, Some(Kind::Group)) = self.element(part) {
-                    self.object(format!("{path} must hold only elements"));
-                }
-            }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    fn close(&mut self) -> Result<()> {
-        if let Some(field) = self.field.take_if(|it| it.depth == self.depth) {
-            match (field.kind, self.keep(field)) {
-                (Text::Condition, Err(cause)) => self.object(cause),
-                (_, kept) => kept?,
-            }
-        }
-        if let Place::InPart { part, .. } = self.place {
-            let fields = self.parts.last_mut().expect("one is open");
-            match self.path.get(part + 1..) {
-                Some(path) => {
-                    let id = elements::may_name_sender(path).then(|| self.writer.last_text());
-                    fields.senders.extend(id.map(normal_agent));
-                    self.writer.close(path);
-                }
-                None => fields.content = self.writer.finish(),
-            }
-        }
-        self.path.truncate(self.path.rfind('/').expect("the reader matches each end tag"));
-        self.depth -= 1;
-        self.place = match self.place {
-            Place::InBody { .. } => Place::AfterBody,
-            Place::InPart { body, .. } | Place::InSupplement { body }
-                if body == self.path.len() =>
-            {
-                Place::InBody { body }
-            }
-            same => same,
-        };
-        Ok(())
-    }
-
     fn keep(&mut self, Field { path, kind, text, .. }: Field) -> Result<()> {
         let text = text.trim();
-        match (path.as_str(), text) {
-            (COPY_MARK, "COPY" | "CODU") => {
-                return Err(Error::new("it is marked as a copy for information"));
-            }
-            (DEFINITION, other) if !other.is_empty() && !other.contains("pacs.008") => {
-                return Err(Error::new(format_args!(
-                    "its MsgDefIdr is {other:.40}, and no pacs.008"
-                )));
-            }
-            (COPY_MARK | DEFINITION, _) => return Ok(()),
-            _ => {}
-        }
         let texts = &mut self.parts.last_mut().expect("one is open").texts;
         if kind == Text::Customer {
             let plain = text.chars().filter(|&it| {
@@ -369,37 +289,6 @@ impl Scanner {
     }
 }
 
-/// The ISO 20022 message that has this namespace, such as `pacs.008.001.08`. A scheme's own namespace
-/// has that name among other words, as in `urn:iso:std:iso:20022:tech:xsd:sct:pacs.008.001.08`.
-pub(crate) fn definition<'a>(space: &ResolveResult<'a>) -> Option<&'a str> {
-    let ResolveResult::Bound(space) = space else { return None };
-    let space = space.into_inner();
-    let fits = |(byte, form): (u8, u8)| match form {
-        b'a' => byte.is_ascii_lowercase(),
-        b'0' => byte.is_ascii_digit(),
-        _ => byte == form,
-    };
-    let is_edge = |at: Option<usize>| {
-        at.and_then(|at| space.as_bytes().get(at)).is_none_or(|it| !it.is_ascii_alphanumeric())
-    };
-    let name_before = |(dot, _): (usize, &str)| {
-        let start = dot.checked_sub("pacs".len())?;
-        let (name, end) = (space.get(start..start + FORM.len())?, start + FORM.len());
-        let is_whole = is_edge(start.checked_sub(1)) && is_edge(Some(end));
-        (is_whole && name.bytes().zip(FORM.bytes()).all(fits)).then_some(name)
-    };
-    let named = (space.len() <= MAX_NAMESPACE_BYTES)
-        .then(|| space.match_indices('.').find_map(name_before));
-    named.flatten().or_else(|| space.strip_prefix(NAMESPACE))
-}
-
 fn too_long(field: &str) -> Error {
     Error::new(format_args!("{field} may have {MAX_FIELD_CHARS} characters"))
-}
-
-/// Only characters' numbers and XML's own five entities are known.
-pub(crate) fn resolved(name: &BytesRef) -> Result<String> {
-    let letter = name.resolve_char_ref().map_err(Error::new)?.map(String::from);
-    let text = letter.or_else(|| resolve_xml_entity(name).map(String::from));
-    text.ok_or_else(|| Error::new(format_args!("the entity &{:.40}; is not allowed", &**name)))
 }

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 
-use crate::scan::NAMESPACE;
+use crate::envelope::NAMESPACE;
 use crate::tree::{Document, Element, Node};
 use crate::{Error, Result};
 

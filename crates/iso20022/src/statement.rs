@@ -65,10 +65,15 @@ enum Booking {
 impl Statement<'_> {
     /// `id` is random.
     pub fn write(&self, id: u128, now_ms: u64) -> Result<String> {
+        self.write_as(&format!("{}-{}", self.heights.start(), self.heights.end()), id, now_ms)
+    }
+
+    /// As [`Self::write`], for one that has only some entries of its heights, and so needs another `name`.
+    pub fn write_as(&self, name: &str, id: u128, now_ms: u64) -> Result<String> {
         let mut xml = Xml::document("camt.053.001.08", "BkToCstmrStmt", id, now_ms);
         let (start, end) = self.period_ms.clone().into_inner();
         xml.within("Stmt", |xml| {
-            xml.text("Id", format_args!("{}-{}", self.heights.start(), self.heights.end()));
+            xml.text("Id", name);
             if let Some(Page { number, is_last }) = self.page {
                 xml.within("StmtPgntn", |xml| {
                     xml.text("PgNb", number);

@@ -35,19 +35,21 @@ pub struct Telling {
     /// With its kind and its receiver, this names it.
     id: String,
     pub ids: Ids,
+    pub(crate) assigner: Agent,
     pub(crate) assignee: Agent,
 }
 
 impl Telling {
-    /// `kind` is [`Kind::Recall`] or [`Kind::Resolution`].
-    pub fn parse(bytes: &[u8], kind: Kind) -> Result<Vec<Self>> {
-        Self::all_of(Document::parse(bytes, kind)?)
+    /// How many transactions `document` has.
+    pub(crate) fn count(document: &Document) -> usize {
+        let [outer, inner, _] = names(document.kind);
+        document.body.all(outer).flat_map(|it| it.all(inner)).count()
     }
 
     pub(crate) fn all_of(document: Document) -> Result<Vec<Self>> {
         let [outer, inner, _] = names(document.kind);
         let lacks = || Error::new(format_args!("each {outer} needs a {inner}"));
-        let count = document.body.all(outer).flat_map(|it| it.all(inner)).count();
+        let count = Self::count(&document);
         if document.body.field("CtrlData/NbOfTxs")?.is_some_and(|it| it.parse() != Ok(count)) {
             return Err(Error::new(format_args!("NbOfTxs should be {count}")));
         } else if count == 0 {
@@ -109,6 +111,7 @@ impl Telling {
             return Err(Error::new("it needs a BIC or a member id in Assgnmt/Assgne/Agt"));
         }
         Ok(Self {
+            assigner: Agent::at(body, "Assgnmt/Assgnr/Agt").unwrap_or_default(),
             kind: document.kind,
             message: (assignment.to_owned(), definition),
             xml,

@@ -3,20 +3,14 @@
 use std::fmt::Display;
 
 use quick_xml::escape::{escape, partial_escape};
-use quick_xml::events::{BytesStart, Event};
-use quick_xml::name::{NamespaceResolver, ResolveResult};
-use quick_xml::{NsReader, XmlVersion};
+use quick_xml::events::BytesStart;
 
+use crate::builder::Builder;
 use crate::content::{Content, Writer};
+use crate::envelope::{self, NAMESPACE};
 use crate::plaintext::{MAX_DOCUMENT_BYTES, TOO_LONG};
-use crate::scan::{MAX_FIELD_CHARS, NAMESPACE, at_line, decoded, definition, resolved};
-use crate::{Error, Kind, MAX_BYTES, MAX_DEPTH, Result};
-
-/// What a tree may take in memory. One namespace can be repeated in every element.
-const MAX_TREE_BYTES: usize = 12 * MAX_BYTES;
-const MAX_ATTRIBUTES: usize = 32;
-/// Its attributes only guide a validator, and may name prefixes that are not kept.
-const SCHEMA_INSTANCE: &str = "http://www.w3.org/2001/XMLSchema-instance";
+use crate::scan::MAX_FIELD_CHARS;
+use crate::{Error, Kind, MAX_BYTES, Result};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(crate) struct Element {
@@ -40,18 +34,19 @@ pub(crate) struct Document {
     /// Such as `pacs.008.001.08`.
     pub definition: String,
     pub body: Element,
+    /// Why it would say something else to the bank that gets it.
+    pub loss: Option<Error>,
 }
 
 impl Document {
     /// Reads the one message of this `kind`, bare or in an envelope.
     pub fn parse(bytes: &[u8], kind: Kind) -> Result<Self> {
-        let text = decoded(bytes)?;
-        let mut reader = NsReader::from_str(&text);
-        reader.config_mut().expand_empty_elements = true;
-        let mut builder = Builder::new(kind);
-        builder.read(&mut reader).map_err(|cause| at_line(&text, &reader, cause))?;
-        let body = builder.body.ok_or_else(|| Error::new(format_args!("it is no {kind}")))?;
-        Ok(Self { kind, definition: builder.definition, body })
+        let begin = |found| match found == kind {
+            true => Ok(Builder::new(kind)),
+            false => Err(Error::new(format_args!("it is no {kind}"))),
+        };
+        let (builder, envelope) = envelope::read(bytes, begin)?;
+        Ok(builder.finish(envelope.garbling))
     }
 
     pub fn write(&self) -> String {
@@ -246,202 +241,5 @@ impl Element {
             }
         }
         writer.close(path);
-    }
-
-    /// Drops the white space that only indents its children.
-    fn end_text(&mut self) {
-        self.nodes.pop_if(|it| matches!(it, Node::Text(it) if it.trim_ascii().is_empty()));
-    }
-}
-
-struct Builder {
-    kind: Kind,
-    definition: String,
-    /// The names of the open elements of the envelope.
-    outer: Vec<String>,
-    has_root: bool,
-    /// From the body inwards.
-    open: Vec<Element>,
-    body: Option<Element>,
-    bytes: usize,
-}
-
-impl Builder {
-    fn new(kind: Kind) -> Self {
-        let (outer, open, definition) = Default::default();
-        Self { kind, definition, outer, has_root: false, open, body: None, bytes: 0 }
-    }
-
-    fn read(&mut self, reader: &mut NsReader<&[u8]>) -> Result<()> {
-        loop {
-            match reader.read_event().map_err(Error::new)? {
-                Event::Start(tag) => self.open(reader.resolver(), &tag)?,
-                Event::End(_) => self.close(),
-                Event::Text(text) => self.text(&text)?,
-                Event::CData(text) => self.text(&text)?,
-                Event::GeneralRef(name) => self.text(&resolved(&name)?)?,
-                Event::DocType(_) => return Err(Error::new("a DTD is not allowed")),
-                Event::Eof if self.depth() > 0 => return Err(Error::new("it is cut short")),
-                Event::Eof => return Ok(()),
-                Event::Empty(_) => unreachable!("the reader expands empty elements"),
-                Event::Comment(_) | Event::Decl(_) | Event::PI(_) => {}
-            }
-        }
-    }
-
-    fn depth(&self) -> usize {
-        self.outer.len() + self.open.len()
-    }
-
-    fn open(&mut self, spaces: &NamespaceResolver, tag: &BytesStart) -> Result<()> {
-        let (space, name) = spaces.resolve_element(tag.name());
-        let name = name.into_inner();
-        // A body is written below `Document`, also if it came with none.
-        if self.depth() == MAX_DEPTH || self.open.len() + 1 == MAX_DEPTH {
-            return Err(Error::new(format_args!("elements may be nested {MAX_DEPTH} deep")));
-        } else if self.depth() == 0 && std::mem::replace(&mut self.has_root, true) {
-            return Err(Error::new("a second document follows the first"));
-        }
-        match (self.open.last_mut(), Kind::of_body(name)) {
-            (Some(parent), _) => parent.end_text(),
-            (None, None) => {
-                self.outer.push(name.chars().take(MAX_FIELD_CHARS).collect());
-                return Ok(());
-            }
-            (None, Some(kind)) if kind == self.kind && self.body.is_none() => self.begin(&space)?,
-            (None, Some(_)) => return Err(Error::new("send one message in each request")),
-        }
-        let space = match space {
-            _ if definition(&space) == Some(&self.definition) => None,
-            ResolveResult::Bound(it) => Some(fit_space(it.into_inner())?.to_owned()),
-            ResolveResult::Unbound => self.open.iter().any(|it| it.is("Envlp")).then(String::new),
-            ResolveResult::Unknown(_) => return Err(unbound(name)),
-        };
-        let (name, attributes) = (fit_name(name)?.to_owned(), attributes(spaces, tag)?);
-        let held = attributes.iter().map(|it| size_of_val(it) + it.0.len() + it.1.len());
-        let held = held.chain(space.as_ref().map(String::len)).sum::<usize>();
-        self.take(size_of::<Node>() + name.len() + held)?;
-        self.open.push(Element { name, space, attributes, nodes: Vec::new() });
-        Ok(())
-    }
-
-    fn begin(&mut self, space: &ResolveResult) -> Result<()> {
-        let kind = self.kind;
-        let is_version = |it: &str| it.len() == 2 && it.bytes().all(|it| it.is_ascii_digit());
-        let version =
-            |it: &'_ str| it.strip_prefix(kind.name())?.strip_prefix(".001.").map(is_version);
-        definition(space)
-            .filter(|it| version(it) == Some(true))
-            .ok_or_else(|| Error::new(format_args!("it is not in a namespace of {kind}")))?
-            .clone_into(&mut self.definition);
-        Ok(())
-    }
-
-    fn take(&mut self, bytes: usize) -> Result<()> {
-        self.bytes += bytes;
-        match self.bytes <= MAX_TREE_BYTES {
-            true => Ok(()),
-            false => Err(Error::new("it has too many elements, so send it in parts")),
-        }
-    }
-
-    fn text(&mut self, text: &str) -> Result<()> {
-        let is_mark = self.outer.last().is_some_and(|it| it == "CpyDplct");
-        match self.open.last_mut().map(|it| &mut it.nodes) {
-            Some(nodes) => match nodes.last_mut() {
-                Some(Node::Text(earlier)) => earlier.push_str(fit_text(text)?),
-                _ => nodes.push(Node::Text(fit_text(text)?.to_owned())),
-            },
-            None if text.trim().is_empty() => {}
-            None if self.outer.is_empty() => return Err(Error::new("it is not XML")),
-            None if is_mark && matches!(text.trim(), "COPY" | "CODU") => {
-                return Err(Error::new("it is marked as a copy for information"));
-            }
-            None => {}
-        }
-        self.take(text.len())
-    }
-
-    fn close(&mut self) {
-        let Some(mut element) = self.open.pop() else { return drop(self.outer.pop()) };
-        if element.nodes.len() > 1 {
-            element.end_text();
-        }
-        element.nodes.shrink_to_fit();
-        match self.open.last_mut() {
-            Some(parent) => parent.nodes.push(Node::Element(element)),
-            None => self.body = Some(element),
-        }
-    }
-}
-
-/// Each that has a prefix comes with the declaration of that.
-fn attributes(spaces: &NamespaceResolver, tag: &BytesStart) -> Result<Vec<(String, String)>> {
-    let mut kept = Vec::<(String, String)>::new();
-    for (count, attribute) in tag.attributes().enumerate() {
-        let attribute = attribute.map_err(Error::new)?;
-        if count == MAX_ATTRIBUTES {
-            return Err(Error::new(format_args!("an element may have {count} attributes")));
-        } else if attribute.key.as_namespace_binding().is_some() {
-            continue;
-        }
-        let (space, name) = spaces.resolve_attribute(attribute.key);
-        let (name, value) = (name.into_inner(), attribute.normalized_value(XmlVersion::default()));
-        let value = fit_text(&value.map_err(Error::new)?)?.to_owned();
-        let key = match (space, attribute.key.prefix()) {
-            (ResolveResult::Unbound, None) => fit_name(name)?.to_owned(),
-            (ResolveResult::Bound(it), _) if it.into_inner() == SCHEMA_INSTANCE => continue,
-            (_, Some(prefix)) if prefix.is_xml() => format!("xml:{}", fit_name(name)?),
-            (ResolveResult::Bound(space), _) => {
-                let space = fit_space(space.into_inner())?;
-                let declared = kept.iter().find(|it| it.0.starts_with("xmlns:") && it.1 == space);
-                let declaration = declared.map(|it| it.0.clone()).unwrap_or_else(|| {
-                    kept.push((format!("xmlns:n{}", kept.len()), space.to_owned()));
-                    kept[kept.len() - 1].0.clone()
-                });
-                format!("{}:{}", &declaration["xmlns:".len()..], fit_name(name)?)
-            }
-            _ => return Err(unbound(name)),
-        };
-        if kept.iter().any(|it| it.0 == key) || kept.len() + 2 > MAX_ATTRIBUTES {
-            return Err(Error::new("an element has an attribute twice, or has too many"));
-        }
-        kept.push((key, value));
-    }
-    Ok(kept)
-}
-
-fn unbound(name: &str) -> Error {
-    Error::new(format_args!("the prefix of {name:.40} is not declared"))
-}
-
-fn fit_name(name: &str) -> Result<&str> {
-    let starts =
-        |it: char| it.is_ascii_alphabetic() || it == '_' || (it >= 'À' && it.is_alphabetic());
-    let goes_on = |it: char| starts(it) || it.is_ascii_digit() || matches!(it, '-' | '.');
-    match name.starts_with(starts) && name.chars().all(goes_on) {
-        true => Ok(name),
-        false => Err(Error::new(format_args!("{name:.40} is no name in XML"))),
-    }
-}
-
-/// The reader leaves entities in a namespace as they are, and XML keeps two namespaces for itself.
-fn fit_space(space: &str) -> Result<&str> {
-    let is_plain = space.bytes().all(|it| it.is_ascii_graphic() && !b"&<>\"'".contains(&it));
-    let is_kept = ["http://www.w3.org/XML/1998/namespace", "http://www.w3.org/2000/xmlns/"];
-    match is_plain && !is_kept.contains(&space) {
-        true => Ok(space),
-        false => Err(Error::new(format_args!("the namespace {space:.60} cannot be delivered"))),
-    }
-}
-
-/// U+FFFD stands for bytes of another encoding, which would reach the other bank garbled.
-fn fit_text(text: &str) -> Result<&str> {
-    let is_unfit = |it: char| {
-        (it < ' ' && !matches!(it, '\t' | '\n' | '\r')) || ('\u{fffd}'..='\u{ffff}').contains(&it)
-    };
-    match text.contains(is_unfit) {
-        true => Err(Error::new("it has a control character, or text that is not UTF-8")),
-        false => Ok(text),
     }
 }

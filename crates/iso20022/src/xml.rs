@@ -7,7 +7,7 @@ use quick_xml::Writer;
 use quick_xml::events::{BytesDecl, BytesEnd, BytesStart, BytesText, Event};
 use uuid::{Uuid, Variant};
 
-use crate::scan::NAMESPACE;
+use crate::envelope::NAMESPACE;
 use crate::{Currency, Result};
 
 pub(crate) struct Xml {

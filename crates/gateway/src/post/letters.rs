@@ -21,6 +21,8 @@ pub struct Letters {
 pub struct Gist {
     pub ids: Ids,
     pub definition: String,
+    /// The ids of the agents that it names as its sender.
+    pub senders: Vec<String>,
 }
 
 fn positions(entries: &[Entry]) -> impl Iterator<Item = u32> {
@@ -92,7 +94,7 @@ impl Post {
         let received = recipient.check(&self.unseal(letters, entry, reader)?, entry);
         let received = received.map_err(|cause| cause.to_string())?;
         let (ids, definition) = (received.ids.clone(), received.definition().to_owned());
-        let gist = Arc::new(Gist { ids, definition });
+        let gist = Arc::new(Gist { ids, definition, senders: received.senders.clone() });
         self.gists.lock().insert(self.id_of(entry), gist.clone());
         Ok((received, gist))
     }

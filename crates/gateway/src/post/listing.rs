@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use jiff::tz::TimeZone;
 use keyturn_api::OutcomeKind;
 use keyturn_chain::{Entry, Height, Outcome, Role};
 use keyturn_client::{Cursor, Error};
-use keyturn_iso20022::{Ids, Kind, Reported, Statement, Status, write_report};
+use keyturn_iso20022::{Ids, Kind, Reported, Returned, Statement, Status, write_report};
 use rayon::prelude::*;
 
 use super::feed::end_in;
@@ -73,14 +74,15 @@ impl Post {
                 let id = self.id_of(entry);
                 let bare = InboxMessage::of(id, entry, block.time_ms);
                 let message = match letters.clone().filter(|_| commitment(entry).is_some()) {
-                    Some(letters) => letters.map(|letters| {
+                    Some(Err(error)) => Err(error),
+                    Some(Ok(letters)) => {
                         if opened.len() == 0 {
-                            opened = self
-                                .open_next(&letters, &entries[place..], block.time_ms, reader)
-                                .into_iter();
+                            let next =
+                                self.open_next(&letters, &entries[place..], block.time_ms, reader);
+                            opened = next.await.into_iter();
                         }
-                        opened.next()
-                    }),
+                        opened.next().transpose()
+                    }
                     None => self.without_letter(entry, block.time_ms, bare.clone(), reader).await,
                 };
                 match message {
@@ -102,32 +104,42 @@ impl Post {
     }
 
     /// The first few of the `entries` that have letters.
-    fn open_next(
+    async fn open_next(
         &self,
         letters: &Once<Letters>,
         entries: &[&Entry],
         time_ms: u64,
         reader: &Reader,
-    ) -> Vec<InboxMessage> {
+    ) -> Vec<Result<InboxMessage, Error>> {
         let next =
             entries.iter().copied().filter(|it| commitment(it).is_some()).take(LETTERS_AT_ONCE);
         let open = |entry: &Entry| {
             let id = self.id_of(entry);
             let bare = InboxMessage::of(id, entry, time_ms);
             match self.read(letters, entry, reader) {
-                Ok((it, _)) => InboxMessage {
-                    kind: it.kind().name().to_owned(),
-                    sent_as: Some(it.sent_as().to_owned()),
-                    xml: Some(it.write(id.0)),
-                    ..bare
-                },
-                Err(problem) => InboxMessage { problem: Some(problem), ..bare },
+                Ok((it, _)) => {
+                    let (kind, returned) = (it.kind().name().to_owned(), it.returned);
+                    let (sent_as, problem) =
+                        (it.sent_as().to_owned(), it.doubt.as_ref().map(ToString::to_string));
+                    let xml = Some(it.write(id.0));
+                    (InboxMessage { kind, sent_as: Some(sent_as), problem, xml, ..bare }, returned)
+                }
+                Err(problem) => (InboxMessage { problem: Some(problem), ..bare }, None),
             }
         };
-        match Vec::from_iter(next) {
-            few if few.len() <= FEW_LETTERS => few.into_iter().map(open).collect(),
-            many => tokio::task::block_in_place(|| many.into_par_iter().map(open).collect()),
-        }
+        let next = Vec::from_iter(next);
+        let opened: Vec<_> = match next.len() <= FEW_LETTERS {
+            true => next.iter().copied().map(open).collect(),
+            false => tokio::task::block_in_place(|| next.par_iter().copied().map(open).collect()),
+        };
+        let check =
+            async |(entry, (mut message, returned)): (&Entry, (InboxMessage, Option<Returned>))| {
+                if let Some(returned) = returned.filter(|_| message.problem.is_none()) {
+                    message.problem = self.doubt(entry, returned).await?.map(str::to_owned);
+                }
+                Ok(message)
+            };
+        join_all(Vec::from_iter(next.into_iter().zip(opened).map(check))).await
     }
 
     /// The end of a credit transfer, or a payment with no message. Other holds are not listed.
@@ -170,7 +182,7 @@ impl Post {
             times_ms: &[(entry.height, time_ms)].into(),
         };
         Ok((entry.role == Role::Receiver).then(|| {
-            let written = statement.write(id.0, time_ms);
+            let written = statement.write_as(&id.to_string(), id.0, time_ms);
             let problem = written.as_ref().err().map(ToString::to_string);
             InboxMessage { kind: STATEMENT.to_owned(), xml: written.ok(), problem, ..bare }
         }))

@@ -8,6 +8,7 @@ mod letters;
 mod listing;
 mod past;
 mod recent;
+mod returns;
 
 use std::sync::Arc;
 

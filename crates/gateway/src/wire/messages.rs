@@ -24,9 +24,9 @@ pub struct InboxMessage {
     /// `pacs.008`, `pacs.004`, `camt.056` or `camt.029`. A `pacs.002` is the end of a credit transfer, and
     /// a `camt.053` a payment that came with no message.
     pub kind: String,
-    /// A document with one transaction, whose `MsgId` or `Assgnmt/Id` is `id`. Null if there is a `problem`.
+    /// A document with one transaction, whose `MsgId` or `Assgnmt/Id` is `id`. Null if it fails its checks.
     pub xml: Option<String>,
-    /// Why it cannot be believed or read. Its `kind` is then a guess.
+    /// Why it cannot be believed or read. With no `xml`, its `kind` is a guess.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub problem: Option<String>,
     /// The id that its sender gave the message.

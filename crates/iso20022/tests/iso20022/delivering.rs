@@ -6,17 +6,18 @@ use keyturn_chain::{
 };
 use keyturn_crypto::{Hash, Salt};
 use keyturn_iso20022::{
-    Answer, Kind, MAX_DOCUMENT_BYTES, Plaintext, Received, Recipient, Result, Return, Telling,
+    Answer, MAX_DOCUMENT_BYTES, Other, Plaintext, Received, Recipient, Result, Return, Submission,
+    Telling,
 };
 
 use crate::schemas::{assert_valid, public};
 use crate::{Bank, TRANSFER, account, edited, transaction};
 
-const HEADER: &str = "<MsgId>M</MsgId><CreDtTm>2027-01-04T09:00:00Z</CreDtTm>";
+pub const HEADER: &str = "<MsgId>M</MsgId><CreDtTm>2027-01-04T09:00:00Z</CreDtTm>";
 
 impl Bank {
     /// The account 1 has a message key. With an `agent`, the register is on and gives it that.
-    fn sealing(mut self, agent: Option<&str>) -> Self {
+    pub fn sealing(mut self, agent: Option<&str>) -> Self {
         let (account, secret) = (account(1), self.secret.fingerprint());
         let listing =
             agent.map(|it| Listing { agent: it.parse().unwrap(), account, is_current: true });
@@ -57,7 +58,7 @@ impl Bank {
     }
 
     /// Each transaction as the other bank's inbox lists it.
-    fn delivered(&self, text: &str) -> Vec<String> {
+    pub fn delivered(&self, text: &str) -> Vec<String> {
         let deliver = |it: keyturn_iso20022::Instruction| {
             let sealed = it.delivery.unwrap().plaintext;
             assert_eq!(sealed.len() % 128, 0);
@@ -69,7 +70,25 @@ impl Bank {
     }
 }
 
-fn document(definition: &str, body: &str, inner: &str) -> String {
+/// Reads a message of the kind that `take` takes, which must have no objection.
+fn read<T>(text: impl AsRef<[u8]>, take: impl FnOnce(Other) -> Option<T>) -> Result<T> {
+    let Submission::Other(other, objection) = Submission::parse(text.as_ref())? else { panic!() };
+    objection.map_or_else(|| Ok(take(other).unwrap()), Err)
+}
+
+fn answers(text: impl AsRef<[u8]>) -> Result<Vec<Answer>> {
+    read(text, |it| if let Other::Answers(all) = it { Some(all) } else { None })
+}
+
+pub fn returns(text: &str) -> Result<Vec<Return>> {
+    read(text, |it| if let Other::Returns(all) = it { Some(all) } else { None })
+}
+
+fn tellings(text: &str) -> Result<Vec<Telling>> {
+    read(text, |it| if let Other::Tellings(all) = it { Some(all) } else { None })
+}
+
+pub fn document(definition: &str, body: &str, inner: &str) -> String {
     format!(
         r#"<Document xmlns="urn:iso:std:iso:20022:tech:xsd:{definition}"><{body}>{inner}</{body}></Document>"#
     )
@@ -117,7 +136,7 @@ fn a_transaction_that_fails_its_schema_is_neither_sent_nor_believed() {
         assert!(problem.to_string().contains(cause), "{problem}");
     }
     let unknown = repayment(HEADER, "<Note/>");
-    assert!(Return::parse(unknown.as_bytes()).unwrap_err().to_string().contains("have Note"));
+    assert!(returns(&unknown).unwrap_err().to_string().contains("have Note"));
 }
 
 #[test]
@@ -183,9 +202,7 @@ fn an_answer_says_one_thing_of_one_message() {
         format!("<OrgnlGrpInfAndSts><OrgnlMsgId>ID</OrgnlMsgId>{status}</OrgnlGrpInfAndSts>")
     };
     let own = |status| format!("<TxInfAndSts><TxSts>{status}</TxSts></TxInfAndSts>");
-    let read = |inner: &str| {
-        Answer::parse(document("pacs.002.001.10", "FIToFIPmtStsRpt", inner).as_bytes())
-    };
+    let read = |inner: &str| answers(document("pacs.002.001.10", "FIToFIPmtStsRpt", inner));
     let declined = group("<GrpSts>RJCT</GrpSts><StsRsnInf><Rsn><Cd>AC04</Cd></Rsn></StsRsnInf>");
     assert_eq!(read(&declined).unwrap()[0].verdict, Verdict::Decline("AC04".parse().unwrap()));
     assert_eq!(read(&(group("") + &own("ACCP"))).unwrap()[0].verdict, Verdict::Accept);
@@ -201,7 +218,7 @@ fn an_answer_says_one_thing_of_one_message() {
     }
 }
 
-fn repayment(header: &str, more: &str) -> String {
+pub fn repayment(header: &str, more: &str) -> String {
     let own = format!(
         r#"<RtrId>R</RtrId><OrgnlTxId>T</OrgnlTxId><RtrdIntrBkSttlmAmt Ccy="EUR">1.50</RtrdIntrBkSttlmAmt>{more}"#
     );
@@ -214,11 +231,16 @@ fn repayment(header: &str, more: &str) -> String {
 }
 
 fn returned(bank: &Bank, text: &str, number: u32) -> keyturn_iso20022::Attempt {
+    repaid(bank, text).attempt(number, &bank.secret)
+}
+
+/// `text` as a return of 2.00 on 5 January 2027.
+pub fn repaid(bank: &Bank, text: &str) -> keyturn_iso20022::Repayment {
     let (sender, receiver, reference) = (account(1), account(0), Reference([3; 16]));
     let payment =
         Pledge { sender, reference, receiver, amount: Amount(200), details: Details::NONE };
-    let read = Return::parse(text.as_bytes()).unwrap().remove(0);
-    read.of(&payment, &bank.currency, &bank.directory).unwrap().attempt(number, &bank.secret)
+    let now = "2027-01-05T08:00Z[UTC]".parse().unwrap();
+    returns(text).unwrap()[0].of(&payment, &bank.currency, &bank.directory, &now).unwrap()
 }
 
 fn recall(case: &str) -> Telling {
@@ -229,9 +251,7 @@ fn recall(case: &str) -> Telling {
     let inner = format!(
         "<Assgnmt>{assignment}</Assgnmt><Undrlyg><TxInf><CxlId>C</CxlId></TxInf></Undrlyg>"
     );
-    Telling::parse(document("camt.056.001.08", "FIToFIPmtCxlReq", &inner).as_bytes(), Kind::Recall)
-        .unwrap()
-        .remove(0)
+    tellings(&document("camt.056.001.08", "FIToFIPmtCxlReq", &inner)).unwrap().remove(0)
 }
 
 #[test]
@@ -246,8 +266,7 @@ fn each_transaction_of_a_recall_is_the_message_that_it_would_be_alone() {
         let order = |it: Telling| {
             (it.reference(account(1)), it.order(account(0), account(1), &bank.secret))
         };
-        Telling::parse(text.as_bytes(), Kind::Recall)
-            .map(|all| Vec::from_iter(all.into_iter().map(order)))
+        tellings(&text).map(|all| Vec::from_iter(all.into_iter().map(order)))
     };
     let own = ["<CxlId>C</CxlId>", "<OrgnlTxId>1</OrgnlTxId>", "<OrgnlTxId>2</OrgnlTxId>"];
     let [one, two, three] = own.map(|it| format!("<TxInf>{it}</TxInf>"));
@@ -329,8 +348,5 @@ fn every_delivered_document_is_valid() {
         &bank.check(&it.plaintext, it.reference, &it.message).unwrap().write(1),
     );
     let declined = std::fs::read(public("samples/pacs.002.001.10-rtp-rejected.xml")).unwrap();
-    assert_eq!(
-        Answer::parse(&declined).unwrap()[0].verdict,
-        Verdict::Decline("AC03".parse().unwrap())
-    );
+    assert_eq!(answers(&declined).unwrap()[0].verdict, Verdict::Decline("AC03".parse().unwrap()));
 }

@@ -1,5 +1,6 @@
 mod delivering;
 mod directory;
+mod envelopes;
 mod fields;
 mod planning;
 mod reading;

@@ -8,7 +8,7 @@ use keyturn_client::{Paid, Payment};
 use keyturn_iso20022::{Answer as Verdicts, HoldEnd, Ids, Original, Reported, Status};
 use tokio::time::{Instant, timeout_at};
 
-use super::USUAL_TRANSFER;
+use super::{Objection, USUAL_TRANSFER, require_no};
 use crate::post::{Gist, MessageId, Reader, commitment, pledge, proved};
 use crate::refusal::{Answer, Refusal};
 use crate::{App, in_time};
@@ -58,16 +58,18 @@ impl App {
     pub(super) async fn end_transfers(
         &self,
         answers: &[Verdicts],
+        objection: Option<&Objection>,
         reader: &Reader,
         came: Instant,
     ) -> Answer<String> {
         let _window = self.post.feed.watch();
         let named = try_join_all(answers.iter().map(|it| self.answered(it, reader)));
-        let named = in_time(named).await?;
-        let ends = answers
-            .iter()
-            .zip(&named)
-            .map(|(it, named)| self.end_transfer(&named.entry, it.verdict));
+        let (named, verdicts): (Vec<_>, Vec<_>) = in_time(named).await?.into_iter().unzip();
+        if objection.is_some() && self.is_any_open(&named).await? {
+            require_no(objection)?;
+        }
+        let ends =
+            named.iter().zip(verdicts).map(|(it, verdict)| self.end_transfer(&it.entry, verdict));
         let ends = timeout_at(self.patience_from(came), try_join_all(ends)).await;
         let statuses = ends.map_err(|_| Refusal::undecided())??;
         let ids = Vec::from_iter(named.iter().map(|it| self.post.id_of(&it.entry).to_string()));
@@ -83,19 +85,45 @@ impl App {
         Ok(super::report(reported))
     }
 
-    async fn answered(&self, answer: &Verdicts, reader: &Reader) -> Answer<Named> {
+    async fn is_any_open(&self, holds: &[Named]) -> Answer<bool> {
+        let pledges =
+            Vec::from_iter(holds.iter().map(|it| pledge(self.teller().account(), &it.entry)));
+        Ok(try_join_all(pledges.iter().map(|it| self.post.end_so_far(it))).await?.contains(&None))
+    }
+
+    /// The credit transfer that `answer` is about, and how to end it.
+    async fn answered(&self, answer: &Verdicts, reader: &Reader) -> Answer<(Named, Verdict)> {
         let text = answer.original.message.as_deref().expect("an answer has one");
         let id = self.post.read_id(text).ok_or_else(|| {
             Refusal::malformed(format_args!("OrgnlMsgId is {text}, which is no id of this inbox"))
         })?;
         let named = self.named(id, &answer.original, reader).await?;
-        match (&named.gist, named.entry.outcome, answer.verdict) {
-            (Some(Err(problem)), Outcome::Held, Verdict::Accept) => {
-                Err(Refusal::malformed(format_args!("{id} cannot be accepted: {problem}")))
+        let (Some(gist), Outcome::Held) = (&named.gist, named.entry.outcome) else {
+            return Err(Refusal::malformed(format_args!("{id} is no pacs.008")));
+        };
+        let refuse =
+            |problem| Err(Refusal::malformed(format_args!("{id} cannot be accepted: {problem}")));
+        let is_anothers = |reader: &Reader| {
+            let (directory, from) = (&reader.known.roll.directory, &named.entry.counterparty);
+            gist.as_ref().is_ok_and(|it| directory.is_anothers(from, &it.senders))
+        };
+        // Its sender's agent may only just have moved to that account.
+        let newer = match is_anothers(reader) {
+            true => Some(self.reader_since(Instant::now()).await?),
+            false => None,
+        };
+        let reader = newer.as_ref().unwrap_or(reader);
+        if answer.verdict == Verdict::Accept {
+            if let Err(problem) = gist {
+                return refuse(&**problem);
             }
-            (Some(_), Outcome::Held, _) => Ok(named),
-            _ => Err(Refusal::malformed(format_args!("{id} is no pacs.008"))),
+            // So a moved bank's former account and its new one are never both paid.
+            if is_anothers(reader) && self.is_any_open(std::slice::from_ref(&named)).await? {
+                return refuse("the register gives its sending agent to another account");
+            }
         }
+        let verdict = self.verdict_on_resend(&named.entry, reader).await?.unwrap_or(answer.verdict);
+        Ok((named, verdict))
     }
 
     /// The hold's final status, which an earlier answer or its expiry may have given it.

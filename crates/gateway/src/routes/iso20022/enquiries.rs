@@ -6,8 +6,9 @@ use futures_util::future::try_join_all;
 use itertools::Itertools;
 use keyturn_chain::{AccountId, Action, Amount, Details, Hold, Outcome, Pledge, Reference};
 use keyturn_client::Record;
-use keyturn_iso20022::{HoldEnd, Original, Reported, Status};
+use keyturn_iso20022::{Asked, Enquiry, HoldEnd, Kind, Original, Reported, Status};
 
+use super::answers::Named;
 use super::{USUAL_TRANSFER, proved};
 use crate::post::{self, Reader};
 use crate::refusal::{Answer, Refusal};
@@ -17,13 +18,18 @@ use crate::{App, in_time};
 /// One of them can take a look-up for each bank.
 const AT_ONCE: usize = 256;
 const UNKNOWN: Status = Status::Pending("no node shows an outcome of it, and it may still get one");
+const UNKNOWN_ID: Status = Status::Pending(
+    "no node shows an outcome under its TxId. If it has a UETR, only that finds it",
+);
 const OPEN: Status = Status::Pending("its money was held, and no node shows an end of that hold");
 const UNNAMED: &str = "it needs OrgnlUETR, OrgnlTxId, or the inbox's id in OrgnlMsgId";
+const BOTH: &str = "this bank has an order of its own under that reference, so name the paying bank in \
+                    InstgAgt and the paid one in InstdAgt, or give the inbox's id";
 
 impl App {
-    pub(super) async fn enquire(&self, asked: &[Original], reader: &Reader) -> Answer<String> {
+    pub(super) async fn enquire(&self, asked: &[Enquiry], reader: &Reader) -> Answer<String> {
         let (account, directory) = (self.teller().account(), &reader.known.roll.directory);
-        let own = asked.iter().flat_map(|it| it.references(directory, &account));
+        let own = asked.iter().flat_map(|it| it.original.references(directory, &account));
         let logged = self.logged(own.collect()).await?;
         let mut statuses = Vec::new();
         let read = async {
@@ -35,51 +41,79 @@ impl App {
             Ok(())
         };
         in_time(read).await?;
-        Ok(super::report(asked.iter().zip(&statuses).map(|(it, status)| Reported {
-            message: (
-                it.message.as_deref().unwrap_or("NOTPROVIDED"),
-                it.definition.as_deref().unwrap_or(USUAL_TRANSFER),
-            ),
-            ids: it.ids.clone(),
-            reference: None,
-            status,
+        Ok(super::report(asked.iter().map(|it| &it.original).zip(&statuses).map(|(it, status)| {
+            Reported {
+                message: (
+                    it.message.as_deref().unwrap_or("NOTPROVIDED"),
+                    it.definition.as_deref().unwrap_or(USUAL_TRANSFER),
+                ),
+                ids: it.ids.clone(),
+                reference: None,
+                status,
+            }
         })))
     }
 
     async fn status_of(
         &self,
-        asked: &Original,
+        enquiry: &Enquiry,
         logged: &HashMap<Reference, Record>,
         reader: &Reader,
     ) -> Answer<Status> {
         let (account, directory) = (self.teller().account(), &reader.known.roll.directory);
+        let (asked, other_kind) = (&enquiry.original, enquiry.other_kind());
+        let not_told = |kind| {
+            let cause = format!(
+                "it gives the status of no {kind} that this bank has sent. Send that again"
+            );
+            Err(Refusal::malformed(cause))
+        };
         if let Some(id) = asked.message.as_deref().and_then(|it| self.post.read_id(it)) {
-            let entry = self.named(id, asked, reader).await?.entry;
-            if entry.outcome == Outcome::Settled || entry.outcome == Outcome::Delivered {
+            let Named { entry, gist } = self.named(id, asked, reader).await?;
+            let is_of = |kind: &Kind| {
+                gist.iter().flatten().any(|it| it.definition.starts_with(kind.name()))
+            };
+            if let Some(kind) = other_kind.filter(|it| !is_of(it)) {
+                return not_told(kind);
+            } else if entry.outcome == Outcome::Settled || entry.outcome == Outcome::Delivered {
                 return Ok(Status::of_order(post::proved(&entry)).expect("it is not held"));
             }
             let end = self.post.end_so_far(&post::pledge(account, &entry)).await?;
             let hold = Some(post::proved(&entry)).filter(|it| it.outcome == Outcome::Held);
             return Ok(end.map_or(OPEN, |end| Status::Ended(end, hold)));
+        } else if let Some(kind) = other_kind {
+            return not_told(kind);
         }
-        let (payers, amount) = (asked.payers(directory), asked.amount(&reader.currency));
-        if !payers.is_empty() && !payers.contains(&account) {
-            if amount.is_none() {
-                return Err(Refusal::malformed("another bank's payment needs its IntrBkSttlmAmt"));
+        let (references, amount) =
+            (asked.references(directory, &account), asked.amount(&reader.currency));
+        let own = Vec::from_iter(references.iter().filter_map(|it| Some((*it, *logged.get(it)?))));
+        let unknown = if asked.reference().is_some() { UNKNOWN } else { UNKNOWN_ID };
+        match (enquiry.asked(&account, directory).map_err(Refusal::malformed)?, &own[..]) {
+            (Asked::Either(_), [_, ..]) => Err(Refusal::malformed(BOTH)),
+            (Asked::From(_) | Asked::Either(_), _) if amount.is_none() => Err(Refusal::malformed(
+                "another bank's payment needs its IntrBkSttlmAmt, in this account's currency",
+            )),
+            (Asked::From(payers) | Asked::Either(payers), _) => {
+                let found = self.incoming_end(asked, &payers, amount, reader).await?;
+                Ok(found.map_or(unknown, |(_, end)| Status::Ended(end, None)))
             }
-            let found = self.incoming_end(asked, &payers, amount, reader).await?;
-            return Ok(found.map_or(UNKNOWN, |(_, end)| Status::Ended(end, None)));
-        }
-        let references = asked.references(directory, &account);
-        if references.is_empty() {
-            return Err(Refusal::malformed(UNNAMED));
-        }
-        match references.iter().filter_map(|it| logged.get_key_value(it)).at_most_one() {
-            Ok(None) => Ok(UNKNOWN),
-            Ok(Some((&reference, &first))) => {
-                self.own_status(reference, first, amount, reader).await
+            (Asked::Own, _) if references.is_empty() => Err(Refusal::malformed(UNNAMED)),
+            (Asked::Own, []) => Ok(unknown),
+            // No order can have paid the amount that it quotes.
+            (Asked::Own, &[(reference, first)])
+                if asked.has_amount() && amount.is_none() && !first.outcome.is_rejected() =>
+            {
+                Err(self.conflict(first, reference, DIFFERS).await)
             }
-            Err(_) => Err(Refusal::malformed("several agents have used its TxId, so give DbtrAgt")),
+            (Asked::Own, &[(reference, first)]) => {
+                let status = self.own_status(reference, first, amount, reader).await?;
+                self.require_final([(&status, (reference, first))], directory)
+                    .await
+                    .map(|()| status)
+            }
+            (Asked::Own, _) => {
+                Err(Refusal::malformed("several agents have used its TxId, so give DbtrAgt"))
+            }
         }
     }
 

@@ -4,7 +4,10 @@ mod answers;
 pub mod disclosure;
 mod enquiries;
 pub mod inbox;
+mod letters;
+mod moved;
 mod returns;
+mod tellings;
 mod transfers;
 
 use std::collections::HashMap;
@@ -13,11 +16,10 @@ use std::time::Duration;
 
 use axum::extract::State;
 use futures_util::future::OptionFuture;
-use keyturn_chain::{LogProof, Reference};
+use jiff::ZonedDateTime;
+use keyturn_chain::{AccountId, LogProof, Reference};
 use keyturn_client::Record;
-use keyturn_iso20022::{
-    Kind, MAX_BYTES, Message, Original, Proved, Reported, Return, Telling, write_report,
-};
+use keyturn_iso20022::{MAX_BYTES, Other, Proved, Reported, Submission, write_report};
 use keyturn_payments::period::now_ms;
 use keyturn_serve::extract::{Payload, typed};
 use tokio::time::Instant;
@@ -47,13 +49,19 @@ const SHORT_BYTES: usize = 8 << 10;
 ))]
 pub async fn transfer(State(app): State<Arc<App>>, body: Payload<MAX_BYTES>) -> Answer {
     let size = if body.bytes.len() <= SHORT_BYTES { Size::Short } else { Size::Long };
-    let ((parsed, _room), came) = (app.parse(body, size).await?, Instant::now());
+    let ((submission, _room), came) = (app.parse(body, size).await?, app.arrival());
+    let parsed = match submission {
+        Submission::Transfers(it) => Parsed::Transfers(Request::new(it.into(), size, came.clone())),
+        Submission::Other(it, objection) => Parsed::Other(it, objection),
+    };
     let mut known = app.gateway.messaging.members.now(app.light()).await;
     let mut tries = 1;
     loop {
         let report = match &parsed {
             Parsed::Transfers(request) => app.pay_transfers(request, known).await,
-            Parsed::Other(other) => Box::pin(app.act_on(other, known, came)).await,
+            Parsed::Other(other, objection) => {
+                Box::pin(app.act_on(other, objection.as_ref(), known, &came)).await
+            }
         };
         match report {
             // The other bank has changed its key since the register was read.
@@ -69,36 +77,20 @@ pub async fn transfer(State(app): State<Arc<App>>, body: Payload<MAX_BYTES>) -> 
     }
 }
 
+/// When a message has been read. All its dates and deadlines are judged by this time.
+type Arrival = (Instant, ZonedDateTime);
+
 enum Parsed {
     Transfers(Request),
-    Other(Other),
+    /// With why no order may be sent for it.
+    Other(Other, Option<Objection>),
 }
 
-/// The messages that need protocol version 7.
-enum Other {
-    Answers(Vec<keyturn_iso20022::Answer>),
-    Returns(Vec<Return>),
-    Enquiries(Vec<Original>),
-    Tellings(Vec<Telling>),
-}
+/// A refusal that comes only after the look-up, since a transaction that has its outcome keeps its status.
+type Objection = keyturn_iso20022::Error;
 
-impl Parsed {
-    /// With the number of its transactions.
-    fn of(bytes: &[u8], size: Size) -> keyturn_iso20022::Result<(usize, Self)> {
-        fn counted<T>(all: Vec<T>, kind: fn(Vec<T>) -> Other) -> (usize, Parsed) {
-            (all.len(), Parsed::Other(kind(all)))
-        }
-        Ok(match Kind::of(bytes) {
-            None | Some(Kind::Transfer) => {
-                let message = Message::parse(bytes)?;
-                (message.count(), Self::Transfers(Request::new(message.into(), size)))
-            }
-            Some(Kind::Report) => counted(keyturn_iso20022::Answer::parse(bytes)?, Other::Answers),
-            Some(Kind::Return) => counted(Return::parse(bytes)?, Other::Returns),
-            Some(Kind::Enquiry) => counted(keyturn_iso20022::enquiries(bytes)?, Other::Enquiries),
-            Some(kind) => counted(Telling::parse(bytes, kind)?, Other::Tellings),
-        })
-    }
+fn require_no(objection: Option<&Objection>) -> Answer<()> {
+    objection.map_or(Ok(()), |cause| Err(Refusal::malformed(cause)))
 }
 
 fn report<'a>(transactions: impl IntoIterator<Item = Reported<'a>>) -> String {
@@ -143,22 +135,26 @@ fn proved(Record { id, height, outcome }: Record) -> Proved {
 }
 
 impl App {
+    fn arrival(&self) -> Arrival {
+        (Instant::now(), ZonedDateTime::now())
+    }
+
     /// The message, and what it counts for toward the limits for as long as its transactions wait.
     async fn parse(
         &self,
         body: Payload<MAX_BYTES>,
         size: Size,
-    ) -> Answer<(Parsed, impl Send + use<>)> {
+    ) -> Answer<(Submission, impl Send + use<>)> {
         let (turn, ends, others) =
             (self.turn(size).await, self.ends.clone(), self.transactions.clone());
         size.run(move || {
             let _turn = turn;
-            let (count, parsed) = Parsed::of(&body.bytes, size).map_err(Refusal::malformed)?;
+            let submission = Submission::parse(&body.bytes).map_err(Refusal::malformed)?;
             // A bank's answers must not wait behind its own credit transfers.
-            let room =
-                if matches!(parsed, Parsed::Other(Other::Answers(_))) { ends } else { others };
-            let places = room.try_acquire_many_owned(count as u32);
-            Ok((parsed, (places.map_err(|_| Refusal::busy("transactions"))?, body)))
+            let is_answer = matches!(submission, Submission::Other(Other::Answers(_), _));
+            let room = if is_answer { ends } else { others };
+            let places = room.try_acquire_many_owned(submission.count() as u32);
+            Ok((submission, (places.map_err(|_| Refusal::busy("transactions"))?, body)))
         })
         .await
     }
@@ -188,8 +184,9 @@ impl App {
     async fn act_on(
         &self,
         message: &Other,
+        objection: Option<&Objection>,
         known: Answer<members::Known>,
-        came: Instant,
+        (came, now): &Arrival,
     ) -> Answer<String> {
         let known = known.map_err(stalled)?;
         if known.roll.summary.is_none() {
@@ -199,21 +196,32 @@ impl App {
         }
         let reader = &self.reader_of(known).await?;
         match message {
-            Other::Answers(answers) => self.end_transfers(answers, reader, came).await,
-            Other::Returns(returns) => self.make_returns(returns, reader).await,
-            Other::Enquiries(asked) => self.enquire(asked, reader).await,
-            Other::Tellings(tellings) => self.tell_all(tellings, reader).await,
+            Other::Answers(answers) => self.end_transfers(answers, objection, reader, *came).await,
+            Other::Returns(returns) => self.make_returns(returns, objection, reader, now).await,
+            Other::Enquiries(asked) => {
+                require_no(objection)?;
+                self.enquire(asked, reader).await
+            }
+            Other::Tellings(tellings) => self.tell_all(tellings, objection, reader).await,
         }
     }
 
     /// The outcomes that the chain's log has for any of `references`.
-    async fn logged(&self, mut references: Vec<Reference>) -> Answer<HashMap<Reference, Record>> {
+    async fn logged(&self, references: Vec<Reference>) -> Answer<HashMap<Reference, Record>> {
+        self.logged_of(self.teller().account(), references).await
+    }
+
+    async fn logged_of(
+        &self,
+        account: AccountId,
+        mut references: Vec<Reference>,
+    ) -> Answer<HashMap<Reference, Record>> {
         if references.is_empty() {
             return Ok(HashMap::new());
         }
         references.sort_unstable();
         references.dedup();
-        let (mut found, account) = (HashMap::new(), self.teller().account());
+        let mut found = HashMap::new();
         let note =
             |it: LogProof| _ = found.insert(it.entry.key.reference, Record::logged(&it.entry));
         // It is boxed, so that it takes no memory while it waits for its turn.

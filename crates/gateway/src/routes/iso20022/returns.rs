@@ -1,50 +1,94 @@
-//! Returns, and the messages that move no money.
+//! Returns.
 
 use futures_util::future::{join_all, try_join_all};
-use keyturn_chain::{
-    AccountId, Action, Details, Order, Outcome, Pledge, Reference, Role, TransferId,
-};
-use keyturn_client::{Letter, Name, Paid, Payment, Record};
-use keyturn_iso20022::{Plaintext, Reach, Repayment, Reported, Return, Status, Telling};
+use itertools::Itertools;
+use jiff::ZonedDateTime;
+use keyturn_chain::{Height, Outcome, Pledge, Role};
+use keyturn_client::{Name, Payment, Record};
+use keyturn_iso20022::{Reach, Repayment, Reported, Return, secret_changes};
+use tokio::sync::OnceCell;
 
-use super::proved;
+use super::letters::final_status;
+use super::{Objection, require_no};
 use crate::post::{Reader, pledge};
 use crate::refusal::{Answer, Refusal};
 use crate::{App, in_time};
 
-fn no_key(account: AccountId) -> Refusal {
-    let cause = format!("the account {account} has no usable message key, so nothing was sent");
-    Refusal::new(400, "no_message_key", cause)
-}
-
 fn not_yet_settled() -> Refusal {
     let cause = "no node shows that the payment has settled. If that lasts, check its id, amount and \
-                 payer. A payment that came with no message needs its inbox id in OrgnlMsgId";
+                 payer. One that has a UETR is not found by its TxId, and one that came with no message \
+                 needs its inbox id in OrgnlMsgId";
     Refusal::new(503, "unknown", cause)
 }
 
-fn final_status(record: Record) -> Status {
-    Status::of_order(proved(record)).expect("it makes no hold")
+/// One return on its way through the attempts. Each follows a proved rejection of all earlier ones, so one
+/// settles at most.
+struct Course {
+    /// Its place in the message.
+    at: usize,
+    repayment: Repayment,
+    /// The first attempt that is not known to be another return's.
+    number: u32,
+    /// That of this attempt, once it is known to be its own.
+    outcome: Option<Record>,
+}
+
+/// What all returns of one message share.
+struct Returning<'a> {
+    reader: &'a Reader,
+    /// The last height at which the bank has replaced its secret. It is read only if it is needed.
+    secret_since: OnceCell<Option<Height>>,
 }
 
 impl App {
-    /// Sends nothing unless every payment that is to be returned has settled.
-    pub(super) async fn make_returns(&self, returns: &[Return], reader: &Reader) -> Answer<String> {
-        let prepare = async |(at, it): (usize, &Return)| {
-            let (payment, directory) =
-                (self.returned(it, reader).await?, &reader.known.roll.directory);
-            let repayment = it.of(&payment, &reader.currency, directory);
-            repayment.map_err(|cause| Refusal::malformed(cause.in_transaction(at)))
+    /// Sends nothing unless every return has its outcome or can be made.
+    pub(super) async fn make_returns(
+        &self,
+        returns: &[Return],
+        objection: Option<&Objection>,
+        reader: &Reader,
+        now: &ZonedDateTime,
+    ) -> Answer<String> {
+        let returning = &Returning { reader, secret_since: OnceCell::new() };
+        let resolve = async |(at, it): (usize, &Return)| {
+            let payment = self.returned(it, reader).await?;
+            let repayment = it.of(&payment, &reader.currency, &reader.known.roll.directory, now);
+            let repayment =
+                repayment.map_err(|cause| Refusal::malformed(cause.in_transaction(at)))?;
+            Ok(Course { at, repayment, number: 1, outcome: None })
         };
-        let repayments = in_time(try_join_all(returns.iter().enumerate().map(prepare))).await?;
-        let sent = try_join_all(repayments.iter().map(|it| self.repay(it, reader))).await;
-        let ends = sent.map_err(|it| if returns.len() > 1 { it.after_sending() } else { it })?;
-        Ok(super::report(returns.iter().zip(&ends).map(|(it, (reference, status))| Reported {
-            message: it.message(),
-            ids: it.original.ids.clone().instructed_as(it.id.clone()),
-            reference: Some(*reference),
-            status,
-        })))
+        let mut courses = in_time(try_join_all(returns.iter().enumerate().map(resolve))).await?;
+        if let Some(Course { at, .. }) =
+            courses.iter().duplicates_by(|it| it.repayment.reference(1)).next()
+        {
+            let cause =
+                "an earlier one returns the same payment, and a payment is returned only once";
+            return Err(Refusal::malformed(format_args!("transaction {}: {cause}", at + 1)));
+        }
+        in_time(self.look_up_attempts(&mut courses, returning)).await?;
+        let mut sends = Vec::new();
+        for course in courses.iter_mut().filter(|it| it.outcome.is_none()) {
+            let own = course.repayment.objection.clone().map(|it| it.in_transaction(course.at));
+            require_no(objection.or(own.as_ref()))?;
+            let payment = self.next_attempt(course, reader)?;
+            sends.push(self.repay(course, payment, returning));
+            tokio::task::consume_budget().await;
+        }
+        join_all(sends)
+            .await
+            .into_iter()
+            .collect::<Answer<()>>()
+            .map_err(Refusal::after_sending)?;
+        let status = |it: &Course| final_status(it.outcome.expect("each was sent"));
+        let statuses = Vec::from_iter(courses.iter().map(status));
+        Ok(super::report(returns.iter().zip(&courses).zip(&statuses).map(
+            |((it, course), status)| Reported {
+                message: it.message(),
+                ids: it.original.ids.clone().instructed_as(it.id.clone()),
+                reference: Some(course.repayment.reference(course.number)),
+                status,
+            },
+        )))
     }
 
     /// The payment that `it` names, once its settlement is proved.
@@ -94,102 +138,89 @@ impl App {
         }
     }
 
-    /// Takes the attempts in order. Each follows a proved rejection of all earlier ones, so one settles at most.
-    async fn repay(&self, repayment: &Repayment, reader: &Reader) -> Answer<(Reference, Status)> {
-        let reach = reader.known.roll.directory.reach(&repayment.payer());
-        for number in 1..=Return::MAX_ATTEMPTS {
-            let attempt = repayment.attempt(number, &reader.keys.secret);
-            let (reference, (action, details)) = (attempt.reference, &attempt.direct);
-            let first = match reach {
-                Reach::Direct => {
-                    let payment = Payment::new(Name::lasting(reference), action.clone());
-                    self.first_outcome(&Payment { details: details.clone(), ..payment }).await?
+    /// Takes each return to its outcome, or to the first attempt that the log does not show.
+    async fn look_up_attempts(
+        &self,
+        courses: &mut [Course],
+        returning: &Returning<'_>,
+    ) -> Answer<()> {
+        let mut open = Vec::from_iter(courses);
+        while !open.is_empty() {
+            let references = open.iter().map(|it| it.repayment.reference(it.number));
+            let logged = self.logged(references.collect()).await?;
+            for course in std::mem::take(&mut open) {
+                if let Some(&first) = logged.get(&course.repayment.reference(course.number)) {
+                    self.advance(course, first, returning).await?;
+                    open.extend(course.outcome.is_none().then_some(course));
                 }
-                _ => self.deliver(reference, &attempt.message, &attempt.plaintext, reader).await?,
-            };
-            if self.is_own(first.id, reference, &attempt.message, &Details::NONE)
-                || self.is_own(first.id, reference, action, details)
-            {
-                return Ok((reference, final_status(first)));
-            } else if !first.outcome.is_rejected() {
-                let cause = "has returned the payment, and differs from this";
-                return Err(self.conflict(first, reference, cause).await);
             }
         }
-        let most = Return::MAX_ATTEMPTS;
-        Err(Refusal::new(409, "conflict", format_args!("{most} returns of it have been rejected")))
+        Ok(())
     }
 
-    /// Delivers each transaction of a recall or of its answer, unless any account of its assignee has had it.
-    pub(super) async fn tell_all(&self, tellings: &[Telling], reader: &Reader) -> Answer<String> {
-        let directory = &reader.known.roll.directory;
-        // They have one assignee.
-        let (present, mut others) =
-            (tellings[0].receiver(directory), tellings[0].receivers(directory));
-        others.retain(|it| present.as_ref() != Ok(it));
-        let references =
-            tellings.iter().flat_map(|it| others.iter().map(|&other| it.reference(other)));
-        let logged = self.logged(references.collect()).await?;
-        let tell = async |telling: &Telling| {
-            let earlier =
-                others.iter().find_map(|&it| Some((it, *logged.get(&telling.reference(it))?)));
-            let receiver =
-                earlier.map_or(present.clone(), |it| Ok(it.0)).map_err(Refusal::malformed)?;
-            let (account, reference) = (self.teller().account(), telling.reference(receiver));
-            let (action, plaintext) = telling.order(account, receiver, &reader.keys.secret);
-            let first = match earlier {
-                Some((_, first)) => first,
-                None => self.deliver(reference, &action, &plaintext, reader).await?,
-            };
-            if !self.is_own(first.id, reference, &action, &Details::NONE) {
-                let cause = "has delivered another message with its id";
-                return Err(self.conflict(first, reference, cause).await);
-            }
-            Ok((reference, final_status(first)))
-        };
-        let told =
-            join_all(tellings.iter().map(tell)).await.into_iter().collect::<Answer<Vec<_>>>()?;
-        Ok(super::report(tellings.iter().zip(&told).map(|(it, (reference, status))| Reported {
-            message: it.message(),
-            ids: it.ids.clone(),
-            reference: Some(*reference),
-            status,
-        })))
-    }
-
-    /// The first outcome of `reference`, which is that of `message` unless it has had one.
-    async fn deliver(
+    /// Sends `payment`, and a further attempt whenever another return has just been rejected in its place.
+    async fn repay(
         &self,
-        reference: Reference,
-        message: &Action,
-        plaintext: &Plaintext,
-        reader: &Reader,
-    ) -> Answer<Record> {
-        let Action::Message(order) = message else { unreachable!("it has a plaintext") };
-        let Reach::Sealed(key) = reader.known.roll.directory.reach(&order.receiver) else {
-            let earlier = self.logged(vec![reference]).await?.remove(&reference);
-            return earlier.ok_or_else(|| no_key(order.receiver));
-        };
-        let letter = Some(Letter { key, plaintext: plaintext.pack().map_err(Refusal::malformed)? });
-        let payment = Payment::new(Name::lasting(reference), message.clone());
-        self.first_outcome(&Payment { letter, ..payment }).await
-    }
-
-    async fn first_outcome(&self, payment: &Payment) -> Answer<Record> {
-        match self.pay(payment).await? {
-            Paid::Now(first) | Paid::Before(first) | Paid::Conflict(first) => Ok(first),
-            Paid::Refused(error) => Err(Refusal::from(error).after_sending()),
+        course: &mut Course,
+        mut payment: Payment,
+        returning: &Returning<'_>,
+    ) -> Answer<()> {
+        loop {
+            self.advance(course, self.first_outcome(&payment).await?, returning).await?;
+            if course.outcome.is_some() {
+                return Ok(());
+            }
+            payment = self.next_attempt(course, returning.reader)?;
         }
     }
 
-    fn is_own(
+    fn next_attempt(&self, course: &Course, reader: &Reader) -> Answer<Payment> {
+        let attempt = course.repayment.attempt(course.number, &reader.keys.secret);
+        let (reference, (action, details)) = (attempt.reference, attempt.direct);
+        match reader.known.roll.directory.reach(&course.repayment.payer()) {
+            Reach::Direct => {
+                Ok(Payment { details, ..Payment::new(Name::lasting(reference), action) })
+            }
+            _ => self.letter((course.at, reference), attempt.message, &attempt.plaintext, reader),
+        }
+    }
+
+    /// `first` is the outcome of its present attempt's reference. That ends it, or it goes on to the next.
+    async fn advance(
         &self,
-        id: TransferId,
-        reference: Reference,
-        action: &Action,
-        details: &Details,
-    ) -> bool {
-        let bare = Order::new(self.teller().account(), reference, id.last_valid(), action.clone());
-        Order { details: details.clone(), ..bare }.id() == id
+        course: &mut Course,
+        first: Record,
+        returning: &Returning<'_>,
+    ) -> Answer<()> {
+        let Course { at, repayment, number, outcome } = course;
+        let cause = if repayment.is_attempt(*number, &returning.reader.keys.secret, first.id) {
+            *outcome = Some(first);
+            return Ok(());
+        } else if !first.outcome.is_rejected() {
+            "has returned the payment, and differs from this"
+        } else if self.secret_since(returning).await? >= Some(first.height) {
+            "was rejected before the bank's secret was replaced, and may be this return"
+        } else if *number == Return::MAX_ATTEMPTS {
+            "was the last of the 64 tries to return the payment, and differs from this"
+        } else {
+            *number += 1;
+            return Ok(());
+        };
+        let cause = format!("{cause}, which is transaction {}", *at + 1);
+        Err(self.conflict(first, repayment.reference(*number), &cause).await)
+    }
+
+    /// Only the secret that has made an attempt can tell which return it was.
+    async fn secret_since(&self, returning: &Returning<'_>) -> Answer<Option<Height>> {
+        let read = async || {
+            let changes =
+                self.logged(secret_changes().iter().map(|it| it.reference()).collect()).await?;
+            Ok(changes
+                .values()
+                .filter(|it| it.outcome == Outcome::Settled)
+                .map(|it| it.height)
+                .max())
+        };
+        returning.secret_since.get_or_try_init(read).await.copied()
     }
 }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
-use jiff::ZonedDateTime;
 use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_chain::{Action, Pledge, Reference};
 use keyturn_client::{Error, Letter, Name, Paid, Payment, Record};
@@ -14,7 +13,7 @@ use keyturn_payments::period::now_ms;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::{Size, proved, stalled};
+use super::{Arrival, Size, proved, stalled};
 use crate::messaging::require_directory;
 use crate::post::Reader;
 use crate::refusal::{Answer, Refusal};
@@ -39,12 +38,12 @@ type Open<'a> = (&'a mut Instruction, &'a mut Option<Known>);
 pub struct Request {
     message: Arc<Message>,
     size: Size,
-    came: (Instant, ZonedDateTime),
+    came: Arrival,
 }
 
 impl Request {
-    pub(super) fn new(message: Arc<Message>, size: Size) -> Self {
-        Self { message, size, came: (Instant::now(), ZonedDateTime::now()) }
+    pub(super) fn new(message: Arc<Message>, size: Size, came: Arrival) -> Self {
+        Self { message, size, came }
     }
 }
 
@@ -72,7 +71,7 @@ impl App {
             Ok(_) => messaging.currency(self.light()).await,
             Err(refusal) => Err(stalled(refusal)),
         };
-        let reader = |currency| Reader { known: last, keys, currency };
+        let reader = |currency| Reader { known: last.clone(), keys, currency };
         let (ended, _window) = match currency {
             Ok(currency) => self.settle(request, &reader(currency)).await?,
             Err(refusal) => {
@@ -83,10 +82,11 @@ impl App {
         let (marked, until) = (self.marked(&ended).await?, self.patience_from(request.came.0));
         let receipts = &Semaphore::new(RECEIPTS_AT_ONCE);
         let statuses =
-            ended.0.into_iter().zip(ended.1).zip(marked).map(|((it, first), is_marked)| {
-                self.status(it, first, is_marked, (receipts, until))
-            });
+            ended.0.into_iter().zip(ended.1.iter().copied()).zip(marked).map(
+                |((it, first), is_marked)| self.status(it, first, is_marked, (receipts, until)),
+            );
         let (statuses, message) = (try_join_all(statuses).await?, request.message.clone());
+        self.require_final(statuses.iter().zip(ended.1), &last.roll.directory).await?;
         request.size.run(move || Ok(message.report(&statuses, rand::random(), now_ms()))).await
     }
 
@@ -127,7 +127,7 @@ impl App {
             return Err(Refusal::busy("credit transfers to one bank"));
         }
         let window = plan.iter().any(|it| it.delivery.is_some()).then(|| self.post.feed.watch());
-        let known = self.known_outcomes(&plan).await?;
+        let known = self.known_outcomes(&plan, reader).await?;
         let outcomes = timeout(COMMIT_TIMEOUT + GRACE, self.outcomes(&mut plan, known)).await;
         Ok(((plan, outcomes.map_err(|_| Refusal::undecided())??), window))
     }
@@ -151,17 +151,27 @@ impl App {
     }
 
     /// The outcome of each transaction for which no order may be sent.
-    async fn known_outcomes(&self, plan: &[Instruction]) -> Answer<Vec<Option<Known>>> {
+    async fn known_outcomes(
+        &self,
+        plan: &[Instruction],
+        reader: &Reader,
+    ) -> Answer<Vec<Option<Known>>> {
         let objection = plan[0].objection.clone();
         // A resend need not sign the cancellations again that have had their outcome.
         let cancels_many =
             plan.iter().filter(|it| it.action == Action::Cancel).count() > FIRST_WAVE;
-        let mut known = match objection.is_some() || cancels_many {
+        let has_moved =
+            !reader.known.roll.directory.predecessors(&self.teller().account()).is_empty();
+        let mut known = match objection.is_some() || cancels_many || has_moved {
             true => self.ask_log(plan).await?,
             false => vec![None; plan.len()],
         };
         if let Some(cause) = objection.filter(|_| known.contains(&None)) {
             return Err(Refusal::malformed(cause));
+        }
+        if has_moved {
+            let unsent = plan.iter().zip(&known).filter(|it| it.1.is_none()).map(|it| it.0);
+            Box::pin(self.require_none_former(&Vec::from_iter(unsent), reader)).await?;
         }
         // The teller makes this check once for a whole bulk, and there is no other transaction to hold back.
         if matches!(plan, [only] if only.action != Action::Cancel) {

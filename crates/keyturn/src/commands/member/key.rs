@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use keyturn_chain::{Action, Mailbox, Publication};
 use keyturn_client::Wallet;
 use keyturn_crypto::{MemberSecret, Rule};
+use keyturn_iso20022::secret_changes;
 use serde_json::json;
 
 use super::register::register_of;
@@ -52,7 +53,7 @@ enum Change {
 }
 
 impl Args {
-    pub fn run(self) -> Result<Report> {
+    pub fn run(mut self) -> Result<Report> {
         let account = self.from.id(&self.source.roots)?;
         let mailbox = if self.no_publish { None } else { self.mailbox()? };
         let Held { secret, file, change } = self.hold(mailbox.as_ref())?;
@@ -72,6 +73,9 @@ impl Args {
         let report = if sends {
             let replaces = mailbox.map(|it| it.secret).filter(|it| *it != fingerprint);
             let publication = Publication { secret: fingerprint, key: key.clone(), replaces };
+            if replaces.is_some() {
+                self.name_change()?;
+            }
             let sent =
                 self.acting.run(&self.source, &self.from, Action::Publish(publication.into()));
             sent.inspect_err(|_| progress(&said))?.headed(&said)
@@ -87,6 +91,29 @@ impl Args {
             .with_field("fingerprint", json!(fingerprint))
             .with_field("message_key", json!(key))
             .with_field("published", is_published))
+    }
+
+    /// Gives the order the reference by which gateways learn when the secret was replaced.
+    fn name_change(&mut self) -> Result<()> {
+        let (account, all) = (self.from.id(&self.source.roots)?, secret_changes());
+        let used = self.source.run("the log", async |light| {
+            let (references, mut used) =
+                (Vec::from_iter(all.iter().map(|it| it.reference())), Vec::new());
+            light.log_entries(account, &references, |it| used.push(it.entry.key.reference)).await?;
+            Ok(used)
+        })?;
+        let free = all.into_iter().find(|it| !used.contains(&it.reference()));
+        let free =
+            free.ok_or_else(|| failure("refused", "an account can replace its secret 64 times"))?;
+        let sending = &mut self.acting.sending;
+        if sending.reference.as_ref().is_some_and(|it| *it != free) {
+            return Err(failure(
+                BAD_INPUT,
+                "--lost chooses its own reference, so give no --reference",
+            ));
+        }
+        (sending.reference, sending.again) = (Some(free), false);
+        Ok(())
     }
 
     /// What the register has of the account.

@@ -1,7 +1,10 @@
 //! Two banks that pay each other's customers. `bank0` pays, and `bank1` answers.
 
+mod booking;
+mod checks;
 mod drawn;
 mod hostile;
+mod moving;
 mod returns;
 mod transfers;
 

@@ -8,7 +8,7 @@ use super::*;
 use crate::gateway::{refused, send};
 
 /// `names` are the elements that name the original, and `rest` follows the amount.
-fn repayment(id: &str, names: &str, sum: &str, rest: &str) -> String {
+pub fn repayment(id: &str, names: &str, sum: &str, rest: &str) -> String {
     let header = format!(
         "<MsgId>R</MsgId>{CREATED}<NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf>"
     );
@@ -23,7 +23,7 @@ fn assignment(id: &str, [from, to]: [&str; 2]) -> String {
     format!("<Assgnmt><Id>{id}</Id><Assgnr>{from}</Assgnr><Assgne>{to}</Assgne>{CREATED}</Assgnmt>")
 }
 
-fn recall(case: &str, to: &str, number: u32) -> String {
+pub fn recall(case: &str, to: &str, number: u32) -> String {
     let own = format!("<Undrlyg><TxInf><CxlId>C-1</CxlId>{}</TxInf></Undrlyg>", uetr(number));
     document("camt.056.001.08", "FIToFIPmtCxlReq", &(assignment(case, ["BANKDE00", to]) + &own))
 }
