@@ -1,5 +1,7 @@
 # One name for a payment
 
+This describes release 0.5.0. [The names of a payment](the-names-of-a-payment.md) has since changed the search for rare spellings, and how long claims last.
+
 A trial of release 0.4.1 as a member bank found four faults with one cause: five places derived a payment's name, and each guarded against the others.
 
 - The memo of a pacs.008 had an unsalted hash of the customers' names and IBANs. A reader with no wallet found one person's salaries.

@@ -37,6 +37,7 @@ Asking every node before each bulk would close it, at the cost that [is describe
 
 [The index has since closed this](../one-name-for-a-payment.md). **Test.** `a_gateway_meets_what_is_paid_in_quotes_while_it_runs`.
 
-## Not tried
+## A UETR of release 0.1, and a short BIC in quotes
 
-The pacs.008 route asks for a UETR in quotes, but not for the other spellings of a UUID that release 0.1 gave references of their own. By reading, a transaction would pay such a payment again. Nobody has tried it. The same goes for an eight-letter `BIC/TXID` in quotes.
+By reading, we had feared that a transaction pays again what release 0.1 paid under another spelling of its UUID, or an earlier release under an eight-letter `BIC/TXID` in quotes. Both are among [its names](../the-names-of-a-payment.md).
+The fear was wrong, and release 0.5.0 passes the test too. **Test.** `a_transaction_meets_an_old_spelling_of_its_uetr_and_its_short_bic_in_quotes`.

@@ -183,7 +183,7 @@ def test_a_liar_beside_a_busy_node_does_not_hide_a_former_spelling(
 def test_a_former_spelling_hides_no_outcome_and_withdraws_nothing(client, bank, shop):
     first, draft = client.pay(bank, shop, 5, "A"), signed(client, bank, Payment(shop, 5, "B"))
     for name in ('"A"', '"B"'):
-        client.cancel(bank, name)
+        client.cancel(bank, make_reference(name))
     assert client.pay(bank, shop, 5, "A") == first
     (withdrawn,) = client.submit_draft(client.draft_cancel(draft).sign(bank, client.genesis))
     assert (withdrawn.reason, withdrawn.order.reference) == (Reason.CANCELLED, make_reference("B"))

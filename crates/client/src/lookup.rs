@@ -1,14 +1,15 @@
 //! Looking up what became of a sender's reference.
 
+use futures_util::future::join_all;
+use itertools::Itertools;
 use keyturn_chain::{AccountId, Height, LogProof, LogReceipt, Receipt, Reference};
-use keyturn_crypto::ProtocolVersion;
 use keyturn_names::is_of_transaction;
 
 use crate::fate::{Inquiry, Proof, Sought};
 use crate::past::{Extent, Search, Wanted};
 use crate::pay::ONLY_DATED;
 use crate::record::{Record, Sent};
-use crate::{Dating, Error, Light, ReferenceText, Result};
+use crate::{Dating, Error, Light, Names, Rank, ReferenceText, Result};
 
 /// With no statement, nodes are asked about only the first few spellings of a reference.
 const MAX_HOLDER_REQUESTS: usize = 16;
@@ -45,11 +46,10 @@ impl Light {
         references: &[Reference],
         search: &Search,
     ) -> Result<(Lookup, Option<Vec<Record>>)> {
-        self.outcomes_under(sender, [references; 2], Dating::Any, search).await
+        self.look_up(sender, references, Dating::Any, search).await
     }
 
-    /// As [`Self::lookup`], with only the former spellings that a [`Teller`](crate::Teller)
-    /// heeds: those from before protocol version 5, the one in quotes, and those of a transaction's name.
+    /// As [`Self::lookup`], for all [names](Self::names) of `text`.
     pub async fn lookup_as(
         &self,
         sender: AccountId,
@@ -67,23 +67,20 @@ impl Light {
         dating: Dating,
         search: &Search,
     ) -> Result<Lookup> {
-        let others = self.quoted(text).into_iter().chain(text.other_spellings());
-        let logged = Vec::from_iter([text.reference()].into_iter().chain(others));
-        Ok(self.outcomes_named(sender, text, Some(&logged), dating, search).await?.0)
+        Ok(self.outcomes_of(sender, self.names(text), dating, search).await?.0)
     }
 
-    /// As [`Self::outcomes`], for all spellings of `text`.
+    /// As [`Self::outcomes`], for all [names](Self::names) of `text`.
     pub async fn outcomes_as(
         &self,
         sender: AccountId,
         text: &ReferenceText,
         search: &Search,
     ) -> Result<(Lookup, Option<Vec<Record>>)> {
-        self.outcomes_named(sender, text, None, Dating::Any, search).await
+        self.outcomes_of(sender, self.names(text), Dating::Any, search).await
     }
 
-    /// As [`Self::outcomes`], for only the orders of `dating`. Former spellings count only before protocol
-    /// version 5.
+    /// As [`Self::outcomes`], for only the orders of `dating`.
     pub async fn look_up(
         &self,
         sender: AccountId,
@@ -91,78 +88,29 @@ impl Light {
         dating: Dating,
         search: &Search,
     ) -> Result<(Lookup, Option<Vec<Record>>)> {
-        let own = references.get(..1).unwrap_or_default();
-        self.outcomes_under(sender, [references, own], dating, search).await
+        let (&own, others) =
+            references.split_first().ok_or(Error::Unfit("it needs a reference"))?;
+        self.outcomes_of(sender, Names::only(own).and(others), dating, search).await
     }
 
-    /// A claim under `text` is rejected whatever becomes of its transaction, so that is looked up instead.
-    async fn outcomes_named(
+    async fn outcomes_of(
         &self,
         sender: AccountId,
-        text: &ReferenceText,
-        logged: Option<&[Reference]>,
+        names: Names<'_>,
         dating: Dating,
         search: &Search,
     ) -> Result<(Lookup, Option<Vec<Record>>)> {
-        let all = self.spellings(text);
-        let logged = logged.unwrap_or(&all);
-        let mut found = self.outcomes_under(sender, [&all, logged], dating, search).await;
-        if matches!(found, Ok((Lookup::Absent { .. }, _)))
-            && (text.has_bic() && self.genesis().version < ProtocolVersion::V7)
-            && let Some(state) = self.sender(sender).await?
-            && let name = vec![(text.clone(), None)]
-            && let used = self.used_spellings(&state, name, None, search.wallet.as_deref())
-            && let rare = Box::pin(used).await?.concat()
-            && !rare.is_empty()
-        {
-            let [all, logged] = [&all, logged].map(|it| [it, &rare].concat());
-            found = Box::pin(self.outcomes_under(sender, [&all, &logged], dating, search)).await;
-        }
-        let record = match &found {
-            Ok((Lookup::Found(receipt), _)) => Record::of(receipt),
-            Ok((Lookup::Logged(receipt), _)) => Record::logged(&receipt.proof.entry),
-            Err(Error::NoReceipt(record)) => *record,
-            Ok((Lookup::Absent { .. }, _)) if dating.takes(None) && self.has_log() => {
-                let Some(namesake) = text.namesake() else { return found };
-                let mut logged = None;
-                let keep = |it: LogProof| logged = Some(Sent::logged(&it.entry));
-                self.log_entries(sender, &[namesake], keep).await?;
-                return match logged {
-                    Some(sent) if self.is_transaction(&sent).await? => {
-                        Ok((self.evidence_of(sender, &sent).await?, Some(vec![sent.record])))
-                    }
-                    _ => found,
-                };
-            }
-            _ => return found,
-        };
-        let is_claim = Sent { reference: text.reference(), record }.is_claim(sender);
-        let Some(name) = text.transaction().filter(|_| is_claim) else { return found };
-        let own = &[name.reference()];
-        Box::pin(self.outcomes_under(sender, [own, own], dating, search)).await
-    }
-
-    async fn is_transaction(&self, sent: &Sent) -> Result<bool> {
-        let order = self.receipt_of(&sent.record).await?.transfer.order;
-        Ok(is_of_transaction(&order, self.genesis().version))
-    }
-
-    /// Under protocol version 5, only the `logged` ones of the references count.
-    async fn outcomes_under(
-        &self,
-        sender: AccountId,
-        [references, logged]: [&[Reference]; 2],
-        dating: Dating,
-        search: &Search,
-    ) -> Result<(Lookup, Option<Vec<Record>>)> {
+        let (own, rare) = (names.own(), Box::pin(self.rare_to_seek(sender, names, search)).await?);
+        let references =
+            Vec::from_iter([own].into_iter().chain(names.usual()).chain(rare).unique());
         // First, so that the mark is not above the heights that follow.
-        let unused = self.unused_up_to(sender, logged).await;
+        let unused = self.unused_up_to(sender, &references).await;
         self.present().await?;
         let mut through = self.end_of_search(search.since).await?;
-        let [wanted, logged] =
-            [references, logged].map(|some| Wanted::new(some.iter().map(|&it| (it, 0))));
         let (mut found, mut gap) = (Vec::new(), None);
         if dating.takes(None) {
+            let all = references.iter().copied().chain(names.columns());
+            let wanted = Wanted::new(all.map(|it| (it, 0)));
             match self.look_up_before_log(sender, &wanted, search, through).await {
                 Err(error) if error.is_pruned() => gap = Some(error),
                 earlier => found = earlier?,
@@ -171,35 +119,92 @@ impl Light {
         if matches!(dating, Dating::At(_)) && !self.is_dated(sender).await? {
             return Err(Error::Unfit(ONLY_DATED));
         }
-        if let (Some(state), Some(&reference)) = (self.sender(sender).await?, references.first()) {
-            let sought = vec![Sought { place: 0, reference, dating }];
+        let mut log_since = Height(u64::MAX);
+        if let Some(state) = self.sender(sender).await? {
+            let wanted = Wanted::new(references.iter().map(|&it| (it, 0)));
+            let sought = vec![Sought { place: 0, reference: own, dating }];
             let inquiry =
-                Inquiry::new(self, &state, &logged, sought).starting(search.since, unused);
-            let mut later = inquiry.run(Proof::AtAnyCost).await?;
-            if !later.found.iter().all(|it| it.is_claim(sender)) {
-                later.found.retain(|it| !it.is_claim(sender));
-            }
-            let has_own = later.found.iter().any(|sent| sent.reference == reference);
-            found
-                .extend(later.found.into_iter().filter(|it| !has_own || it.reference == reference));
-            (gap, through) = (later.gap.or(gap), state.height);
+                Inquiry::new(self, &state, &wanted, sought).starting(search.since, unused);
+            let later = inquiry.run(Proof::AtAnyCost).await?;
+            found.extend(later.found);
+            (gap, through, log_since) = (later.gap.or(gap), state.height, state.log_since);
         }
-        let settled = found.iter().rfind(|sent| !sent.record.outcome.is_rejected());
-        let lookup = match (settled.or(found.last()), &gap) {
-            (Some(sent), _) => self.evidence_of(sender, sent).await?,
-            (None, None) => Lookup::Absent { through },
-            (None, Some(error)) => {
-                for &reference in references.iter().take(MAX_HOLDER_REQUESTS) {
-                    if let Ok(Some(receipt)) = self.holder(sender, reference).await
-                        && dating.takes(receipt.transfer.order.details.created)
-                    {
-                        return Ok((Lookup::Found(receipt.into()), None));
-                    }
-                }
-                return Err(error.clone());
+        let is_lock =
+            |it: &Sent| it.is_claim(sender) && (it.reference != own || names.claimant().is_some());
+        let is_claimed = found.iter().any(|it| it.reference == own && is_lock(it));
+        found.retain(|it| !is_lock(it));
+        if let Some(transaction) = names.claimant().filter(|_| is_claimed && found.is_empty()) {
+            // The claim has ended the search, so nothing is proved of its transaction yet.
+            let names = Names::only(transaction);
+            return Box::pin(self.outcomes_of(sender, names, dating, search)).await;
+        }
+        if dating.takes(None) && found.iter().all(|it| it.record.outcome.is_rejected()) {
+            match Box::pin(self.under_namesake(sender, names)).await {
+                Err(error) if error.is_pruned() && !found.is_empty() => {}
+                transaction => found.extend(transaction?),
             }
-        };
-        Ok((lookup, gap.is_none().then(|| found.iter().map(|sent| sent.record).collect())))
+        }
+        if found.is_empty() && gap.is_some() {
+            found = Box::pin(self.newest_under(sender, &references, dating)).await;
+            found.retain(|it| !is_lock(it));
+        }
+        found.sort_by_key(|it| it.record.height);
+        // A tie goes to the newest.
+        let best = found.iter().max_by_key(|it| {
+            Rank::of(it.record.outcome, true, it.reference == own && log_since <= it.record.height)
+        });
+        let all = gap.is_none().then(|| found.iter().map(|sent| sent.record).collect());
+        match (best, gap) {
+            (Some(sent), _) => Ok((self.evidence_of(sender, sent).await?, all)),
+            (None, None) => Ok((Lookup::Absent { through }, all)),
+            (None, Some(gap)) => Err(gap),
+        }
+    }
+
+    /// Those of its rare spellings that the account may have used. For one name, asking for all of them costs less
+    /// than building an index, but only a lasting account's are all in the log.
+    async fn rare_to_seek(
+        &self,
+        sender: AccountId,
+        names: Names<'_>,
+        search: &Search,
+    ) -> Result<Vec<Reference>> {
+        if let Some(text) = names.text().filter(|_| names.has_rare())
+            && let Some(state) = self.sender(sender).await?
+            && (state.floor().is_some() || self.index_of(&state).is_built())
+            && let wallet = search.wallet.as_deref()
+            && let used = self.used_spellings(&state, vec![text.clone()], None, wallet).await?
+            && used.gap.is_none()
+        {
+            return Ok(used.each.concat());
+        }
+        Ok(names.rare().collect())
+    }
+
+    /// The order under the namesake, if that is a transaction's.
+    async fn under_namesake(&self, sender: AccountId, names: Names<'_>) -> Result<Option<Sent>> {
+        let Some(namesake) = names.namesake().filter(|_| self.has_log()) else { return Ok(None) };
+        let mut logged = None;
+        let keep = |it: LogProof| logged = Some(Sent::logged(&it.entry));
+        self.log_entries(sender, &[namesake], keep).await?;
+        let Some(sent) = logged else { return Ok(None) };
+        let order = self.receipt_of(&sent.record).await?.transfer.order;
+        Ok(logged.filter(|_| is_of_transaction(&order, self.genesis().version)))
+    }
+
+    /// The newest order under each of the first few `references`, as far as nodes still have its receipt.
+    async fn newest_under(
+        &self,
+        sender: AccountId,
+        references: &[Reference],
+        dating: Dating,
+    ) -> Vec<Sent> {
+        let asked = references.iter().take(MAX_HOLDER_REQUESTS).map(|&it| self.holder(sender, it));
+        let receipts = join_all(Vec::from_iter(asked)).await.into_iter().flatten().flatten();
+        let sought = receipts.filter(|it| dating.takes(it.transfer.order.details.created));
+        sought
+            .map(|it| Sent { reference: it.transfer.order.reference, record: Record::of(&it) })
+            .collect()
     }
 
     async fn look_up_before_log(

@@ -1,7 +1,6 @@
-//! The spellings of a reference that earlier releases can have paid under on one network.
+//! A payment's names on one network, and how long earlier releases can pay under those.
 
-use itertools::Itertools;
-use keyturn_chain::{Height, Reference};
+use keyturn_chain::{Height, Order, Reference};
 use keyturn_crypto::ProtocolVersion;
 
 use crate::{Light, Names, ReferenceText};
@@ -23,35 +22,28 @@ impl Light {
         if !self.may_have_columns() {
             return Height::GENESIS;
         }
-        let schedule = self.schedule();
-        let too_new = schedule.committees().iter().find(|it| it.version >= ProtocolVersion::V3);
-        too_new.map_or(Height(u64::MAX), |it| it.first_height + self.genesis().window_blocks)
+        let too_new = self.start_of(ProtocolVersion::V3);
+        too_new.map_or(Height(u64::MAX), |it| it + self.genesis().window_blocks)
     }
 
-    /// The reference of `text`, and then its [former](Self::former) ones.
+    /// The reference of `text`, and then its other spellings.
     pub fn spellings(&self, text: &ReferenceText) -> Vec<Reference> {
-        [vec![text.reference()], self.former(text)].concat()
+        self.names(text).all()
     }
 
-    /// The one [former](Self::former) reference that a release can have paid under with protocol version
-    /// 5 in force: 0.4.0 took a text in quotes. It cannot run a network that began with a later version.
-    pub fn quoted(&self, text: &ReferenceText) -> Option<Reference> {
-        (self.genesis().version <= ProtocolVersion::V5).then(|| text.in_quotes())
+    /// The height of the first block of `version` or a later one, once that is known.
+    pub(crate) fn start_of(&self, version: ProtocolVersion) -> Option<Height> {
+        let schedule = self.schedule();
+        schedule.committees().iter().find(|it| it.version >= version).map(|it| it.first_height)
     }
 
-    /// The height by which all short orders had expired that were signed before `version`, once that is past.
+    /// The height by which all orders had expired that were signed before `version`, once that is past. A
+    /// draft's are long ones, and any release submits those.
     pub(crate) fn end_of_orders_before(&self, version: ProtocolVersion) -> Option<Height> {
         if self.genesis().version >= version {
             return Some(Height::GENESIS);
         }
-        let schedule = self.schedule();
-        let first = schedule.committees().iter().find(|it| it.version >= version)?;
-        Some(first.first_height + self.genesis().window_blocks).filter(|&it| it <= self.height())
-    }
-
-    /// All other references under which the payment `text` may have been made on this network.
-    pub fn former(&self, text: &ReferenceText) -> Vec<Reference> {
-        let columns = self.may_have_columns().then(|| text.in_columns());
-        text.former().into_iter().chain(columns.into_iter().flatten()).unique().collect()
+        let life = Order::LONG_WINDOWS * self.genesis().window_blocks;
+        Some(self.start_of(version)? + life).filter(|&it| it <= self.height())
     }
 }

@@ -1,7 +1,7 @@
 //! All references under which one payment can have had an outcome, and which of those outcomes counts.
 //!
-//! Paying, cancelling and every look-up take both from here. The Python client's `spellings` is held to the
-//! same cases, in `golden/spellings.json`.
+//! Paying, cancelling and every look-up take both from here. Both clients are held to the cases in
+//! `golden/names.json`.
 
 use std::collections::HashSet;
 
@@ -39,6 +39,9 @@ impl Rank {
 }
 
 impl<'a> Names<'a> {
+    /// The first version of a network on which every release can have paid.
+    pub const ANY_NETWORK: ProtocolVersion = ProtocolVersion(1);
+
     pub fn of(text: &'a ReferenceText, first_version: ProtocolVersion) -> Self {
         Self { own: text.reference(), text: Some(text), more: &[], first_version }
     }
@@ -56,6 +59,10 @@ impl<'a> Names<'a> {
     /// The reference of its new orders.
     pub fn own(self) -> Reference {
         self.own
+    }
+
+    pub fn text(self) -> Option<&'a ReferenceText> {
+        self.text
     }
 
     /// The other spellings that are few enough to ask a node for.
@@ -109,9 +116,10 @@ impl<'a> Names<'a> {
         self.text?.namesake()
     }
 
-    /// Whether a claim under its own reference is one of the transaction that it names, and so no outcome.
-    pub fn can_be_claimed(self) -> bool {
-        self.text.is_some_and(|it| it.is_special() && it.transaction().is_some())
+    /// The reference of the transaction that a claim under its own reference stands for. Such a claim is rejected
+    /// whatever becomes of that transaction, so it is no outcome.
+    pub fn claimant(self) -> Option<Reference> {
+        Some(self.text?.transaction()?.reference()).filter(|it| *it != self.own)
     }
 
     /// Every reference that it can have, its own first and its [namesake](Self::namesake) last.

@@ -14,6 +14,9 @@ pub enum Error {
     /// Another payment has one of the references.
     #[error("{0}")]
     Conflict(String),
+    /// A draft's payment has been made.
+    #[error("{0}")]
+    Made(String),
     /// A row may have been paid under another reference.
     #[error("{0}")]
     Duplicate(String),
@@ -93,6 +96,7 @@ impl Error {
         match self {
             Self::BadInput(_) => "bad_input",
             Self::Conflict(_) => "conflict",
+            Self::Made(_) => "exists",
             Self::Duplicate(_) => "duplicate",
             Self::Reused(_) => "reused",
             Self::Rejected(_) => "rejected",

@@ -12,6 +12,7 @@ from .accounts import Statement
 from .anchors import AnchorFile, default_directory
 from .approving import Approval
 from .blocks import Header
+from .cancelling import cancel, with_other_names
 from .connections import Connections
 from .details import NO_DETAILS, Details
 from .drafting import (
@@ -245,10 +246,13 @@ class Client(TermsCalls):
     ) -> VerifiedReceipt:
         """Uses up the reference, so that no order that was signed under it can take effect.
 
-        The receipt has the reason `CANCELLED`. It raises `Conflict` if a payment came first.
+        The receipt has the reason `CANCELLED`. It raises `Conflict` if a payment came first, under any
+        spelling of the reference.
         """
         require_ordinary(reference)
-        return self._once(wallet, Cancel(), reference, 0, Details.of(created=created))
+        search, details = self._search(wallet), Details.of(created=created)
+        with self._present_conflicts():
+            return receipt_in(cancel(self._queries, search, wallet, reference, details))
 
     def pay_many(
         self, wallet: Wallet, payments: Iterable[Payment], *, since: int = 0
@@ -421,6 +425,8 @@ class Client(TermsCalls):
         """
         search = self._search(_sender(draft.sender, wallet))
         results = Submission(self._queries, search, draft).run()
+        if draft.cancels:
+            results = with_other_names(self._queries, search, draft, results)
         if draft.rekey is not None and isinstance(results[0], VerifiedReceipt):
             check_not_overtaken(self._queries, results[0], draft.rekey.keys)
         return self._up_to_date(results)

@@ -6,23 +6,13 @@ from dataclasses import replace
 from .genesis import Genesis
 from .intents import Intent
 from .past import Use, Uses
-from .references import in_columns, in_quotes, other_spellings
+from .references import in_columns
 from .runs import Run
 
 # A text has a thousand such spellings. For more texts than this, it is cheaper to read all uses.
 FEW_TEXTS = 4
 # Version 0.1 refuses a committee of any later protocol version.
 _LAST_VERSION = 2
-
-
-def former_spellings(genesis: Genesis, intent: Intent) -> list[bytes]:
-    """Every other reference that an earlier release can have given the payment on this network."""
-    if genesis.version >= 5:
-        # No release that hashed white space can pay on such a network.
-        usual = in_quotes(intent.text) + other_spellings(intent.text) if intent.text else []
-        return [*dict.fromkeys([*usual, *(intent.rare or ())])]
-    columns = in_columns(intent.text) if intent.text and genesis.version <= _LAST_VERSION else []
-    return [*intent.references[1:], *columns]
 
 
 def with_columns(

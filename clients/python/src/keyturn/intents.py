@@ -1,7 +1,7 @@
 """Payments as a caller names them, before they are given a life and a signature."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Self
 from uuid import UUID
 
@@ -10,7 +10,14 @@ from .details import NO_DETAILS, Details
 from .encoding import encode
 from .errors import Invalid, require
 from .reader import Account
-from .references import OF_TERMS, known_as, make_reference, require_ordinary
+from .references import (
+    OF_TERMS,
+    in_quotes,
+    known_as,
+    make_reference,
+    other_spellings,
+    require_ordinary,
+)
 from .transfers import Action, Cancel, Claim, Order, Pay, Rekey
 
 
@@ -36,12 +43,12 @@ class Intent:
     is_drafted: bool = False
     """Whether it withdraws a draft's line, and so has just the name that this had."""
     rare: Sequence[bytes] | None = None
-    """The spellings of its BIC that the account has used, once those have been searched for."""
+    """The further spellings that the account has used, once those have been searched for."""
 
     @classmethod
     def of(cls, action: Action, name: str | bytes | UUID, details: Details = NO_DETAILS) -> Self:
         if isinstance(action, Cancel):
-            # To the chain each spelling is another reference, which a cancellation leaves usable.
+            # An outcome under another spelling leaves this one usable, so it must not stand for it.
             return cls(action, [make_reference(name)], details)
         return cls.in_all_spellings(action, name, details)
 
@@ -58,6 +65,16 @@ class Intent:
     @property
     def reference(self) -> bytes:
         return self.references[0]
+
+    @property
+    def others_in_log(self) -> list[bytes]:
+        """Its other references under which a release can pay from protocol version 5 on."""
+        usual = in_quotes(self.text) + other_spellings(self.text) if self.text else []
+        return [it for it in dict.fromkeys([*usual, *(self.rare or ())]) if it != self.reference]
+
+    def having_used(self, spellings: Sequence[bytes]) -> Self:
+        references = [*dict.fromkeys([*self.references, *spellings])]
+        return replace(self, references=references, rare=[*(self.rare or ()), *spellings])
 
     def order(self, sender: bytes, last_valid: int) -> Order:
         return Order(sender, self.reference, last_valid, self.action, details=self.details)

@@ -8,7 +8,6 @@ from itertools import islice
 from math import inf
 
 from .accounts import Entry
-from .columns import former_spellings
 from .committee import BLOCK_RANGES
 from .earlier import results_of
 from .errors import NodeError, unless_refused
@@ -19,7 +18,7 @@ from .past import Use, Uses
 from .queries import Queries
 from .reader import Account, Reader
 from .references import namesake, of_transaction
-from .results import Judge, Result, TooOld, best_of, is_claim, is_of_transaction
+from .results import Judge, Result, TooOld, best_of, has_taken_effect, is_claim, is_of_transaction
 from .times import lowest_height_at
 from .transfers import ReceiptDecoder
 
@@ -62,9 +61,18 @@ def under_former_spellings(
     queries: Queries, account: Account, intents: Sequence[Intent]
 ) -> dict[bytes, Result]:
     """The results of those that the log has under another spelling, which the chain would pay again."""
-    genesis, results = queries.trust.genesis, dict[bytes, Result]()
+    found = logged_otherwise(queries, account, intents)
+    own = shown_by_nodes(queries, account, [it for it in intents if it.reference in found])
+    own = {name: it for name, it in own.items() if not is_claim(account.id, it)}
+    return {name: best_of(name, [*each, own.get(name, each[0])]) for name, each in found.items()}
+
+
+def logged_otherwise(
+    queries: Queries, account: Account, intents: Sequence[Intent]
+) -> dict[bytes, list[Result]]:
+    """By reference, what the log has under each one's other spellings. A claim there is no outcome."""
     lasting = (it for it in intents if account.has_logged and it.details.created_ms is None)
-    former = ((it, name) for it in lasting for name in former_spellings(genesis, it))
+    former = ((it, name) for it in lasting for name in _others(queries, it))
     judge, found = Judge(queries, account), defaultdict[bytes, list[Result]](list)
     while some := [*islice(former, _A_REQUEST)]:
         logged = _said_to_be_logged(queries, account, [name for _, name in some])
@@ -74,11 +82,12 @@ def under_former_spellings(
                     ask = partial(_shown, judge, account, replace(intent, references=[name]))
                     if not is_claim(account.id, shown := queries.ask(ask)):
                         found[intent.reference].append(shown)
-    own = shown_by_nodes(queries, account, [it for it in intents if it.reference in found])
-    own = {name: it for name, it in own.items() if not is_claim(account.id, it)}
-    for reference, each in found.items():
-        results[reference] = best_of(reference, [*each, own.get(reference, each[0])])
-    return results
+    return dict(found)
+
+
+def _others(queries: Queries, intent: Intent) -> Sequence[bytes]:
+    # An order that was signed just before version 5 may be in the log.
+    return intent.references[1:] if queries.trust.genesis.version < 5 else intent.others_in_log
 
 
 def under_namesakes(
@@ -94,9 +103,10 @@ def under_namesakes(
             twin = replace(intent, references=[name], details=lasting)
             shown = shown_by_nodes(queries, account, [twin]).get(name)
             if shown is not None and is_of_transaction(shown, queries.trust.genesis.version):
-                # An earlier release may have paid both, and this payment's own outcome comes first.
+                # An earlier release may have paid both.
                 own = shown_by_nodes(queries, account, [intent]).get(intent.reference, shown)
-                results[intent.reference] = shown if is_claim(account.id, own) else own
+                both = [shown] if is_claim(account.id, own) else [own, shown]
+                results[intent.reference] = best_of(intent.reference, both)
     return results
 
 
@@ -171,12 +181,15 @@ def fates(
     if account.log_since is None:
         return {}
     results = shown_by_nodes(queries, account, intents)
-    left = [
-        it
-        for it in intents
-        if it.reference not in results and (account.has_logged or it.details.created_ms is not None)
-    ]
-    if left:
+
+    def is_open(intent: Intent) -> bool:
+        if (own := results.get(intent.reference)) is None:
+            return account.has_logged or intent.details.created_ms is not None
+        # No log shows a dated payment that has settled under another spelling.
+        is_dated = intent.details.created_ms is not None
+        return is_dated and bool(intent.rare) and not has_taken_effect(own)
+
+    if left := [*filter(is_open, intents)]:
         uses = Uses(_stated(queries, account, left, life))
         results |= results_of(queries, account.id, left, uses)
     return results

@@ -50,20 +50,27 @@ class UsedNames:
         def require(db: CheckedMap) -> None:
             for intent in checked:
                 if db.get(account.id + intent.reference + _key(intent.details.created_ms)) is None:
-                    for name in (intent.reference, *(intent.rare or ())):
+                    for name in (intent.reference, *intent.others_in_log):
                         if (paid := db.get(account.id + name)) is not None:
                             raise _reused(intent, paid)
 
         self._search(queries, account, require)
 
-    def paid_among(self, queries: Queries, account: Account, names: Sequence[bytes]) -> list[bytes]:
-        paid = list[bytes]()
+    def used_among(
+        self, queries: Queries, account: Account, names: Sequence[tuple[bytes, int | None]]
+    ) -> list[bytes]:
+        """Those references that have paid, or have had any outcome with their `created`."""
+        used = list[bytes]()
 
         def find(db: CheckedMap) -> None:
-            paid[:] = [it for it in names if db.get(account.id + it) is not None]
+            used[:] = [
+                name
+                for name, created in names
+                if any(db.get(account.id + name + it) is not None for it in (b"", _key(created)))
+            ]
 
         self._search(queries, account, find)
-        return paid
+        return used
 
     def _search(
         self, queries: Queries, account: Account, search: Callable[[CheckedMap], None]

@@ -89,12 +89,19 @@ def is_of_transaction(result: Result, first_version: int) -> bool:
     return memo[1].replace(b".", b"", 1).strip(b"0") == str(action.amount).encode().strip(b"0")
 
 
+def has_taken_effect(result: Result | LogEntry) -> bool:
+    """Whether an order has done what it says, be it this payment or another."""
+    first = result.first if isinstance(result, Conflict) else result
+    return not isinstance(first, TooOld) and first.reason is None
+
+
 def best_of(reference: bytes, results: Iterable[Result]) -> Result:
-    """A payment's result, if several orders had its `reference` or a former spelling of it."""
+    """A payment's result, if several orders had its `reference` or another of its names."""
 
     def rank(it: Result) -> tuple[bool, bool, bool]:
-        # If one attempt was rejected and another settled, the money has moved.
-        return is_settled(it), isinstance(it, VerifiedReceipt), reference_used(it) == reference
+        # Money that has moved must never be reported as unpaid.
+        is_alike = isinstance(it, VerifiedReceipt)
+        return has_taken_effect(it), is_alike, reference_used(it) == reference
 
     return max(results, key=rank)
 

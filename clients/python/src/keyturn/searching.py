@@ -18,6 +18,7 @@ from .looking_up import (
     claimed_among,
     fates,
     logged_among,
+    logged_otherwise,
     own_entries,
     shown_by_nodes,
     under_former_spellings,
@@ -29,9 +30,9 @@ from .names import UsedNames
 from .past import OPENING, Mark, Use, Uses, orders_since
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
-from .references import of_transaction, other_spellings, right_spelling
-from .respelling import with_rare_spellings
-from .results import Conflict, Result, TooOld, is_claim
+from .references import namesake, of_transaction, right_spelling
+from .respelling import with_all_names
+from .results import Conflict, Result, TooOld, has_taken_effect, is_claim, receipt_in
 from .runs import Run
 from .transfers import Cancel, last_valid_of
 from .wallet import Wallet
@@ -67,6 +68,7 @@ class Search:
         self._require_fit(account, intents)
         intents = self._respelt(account, intents)
         if account.dated:
+            intents = self._with_dated_spellings(account, intents)
             results = under_the_floor(self._queries, account, intents)
             results |= fates(self._queries, account, [it for it in intents if it.rare])
             # "Too old" advises a new payment, so the reference must have paid under no other time.
@@ -76,7 +78,7 @@ class Search:
             uses = self._unlogged(account)
             spelled = with_columns(self._queries.trust.genesis, uses, intents)
             results = results_of(self._queries, account.id, spelled, uses)
-            results |= under_former_spellings(self._queries, account, _without(intents, results))
+        results |= under_former_spellings(self._queries, account, _without(intents, results))
         results |= under_namesakes(self._queries, account, _without(intents, results))
         return results, _without(intents, results)
 
@@ -139,6 +141,14 @@ class Search:
             )
         return results, _without(intents, results)
 
+    def made_otherwise(self, account: Account, intents: Sequence[Intent]) -> dict[bytes, Conflict]:
+        """For cancellations with all their names: the orders under any of those that have taken effect."""
+        return {
+            reference: it
+            for reference, it in self.sort(account, intents)[0].items()
+            if isinstance(it, Conflict) and has_taken_effect(it)
+        }
+
     def foresee(
         self, account: Account, intents: Sequence[Intent], check: Callable[[Sequence[Intent]], None]
     ) -> Sorted:
@@ -160,28 +170,47 @@ class Search:
 
         A transaction's claim is no outcome of a text, and stands for the transaction's own.
         """
-        (name,) = self._respelt(account, [name])
+        if account.dated:
+            # Its whole statement is read in any case.
+            (name,) = with_all_names(self._queries, account, [name], lambda names, _: names)
+        else:
+            (name,) = self._respelt(account, [name])
         found = self._outcomes(account, name, since)
-        if (transaction := of_transaction(name.text)) is None:
+        if of_transaction(name.text) is None:
             return found
         others = [it for it in found if not is_claim(account.id, it)]
-        is_claimed = found and transaction != name.reference
-        if not others and (is_claimed or under_namesakes(self._queries, account, [name])):
-            return self._outcomes(account, Intent(Cancel(), [transaction]), since)
-        return others
+        if (transaction := namesake(name.text)) is None or any(map(has_taken_effect, others)):
+            return others
+        # Where its block is gone, a namesake may be another payment altogether.
+        with unless_refused(*(["pruned"] if others else [])):
+            if len(others) < len(found) or under_namesakes(self._queries, account, [name]):
+                others += self._outcomes(account, Intent(Cancel(), [transaction]), since)
+        return sorted(others, key=lambda it: it.height)
 
     def _respelt(self, account: Account, intents: Sequence[Intent]) -> Sequence[Intent]:
-        def used_among(names: Sequence[bytes]) -> list[bytes]:
+        def used_among(names: Sequence[bytes], created: int | None) -> list[bytes]:
             used = logged_among(self._queries, account, names) if account.has_logged else []
-            # The search for the usual spellings stops each payment that such a gap must stop.
-            with unless_refused("pruned"):
-                if account.dated:
-                    used += self._names.paid_among(self._queries, account, names)
-                else:
-                    used += (it.reference for it in self._unlogged(account).find(names))
+            if account.dated:
+                dated = [(it, created) for it in names]
+                used += self._names.used_among(self._queries, account, dated)
+            else:
+                used += (it.reference for it in self._unlogged(account).find(names))
             return [*dict.fromkeys(used)]
 
-        return with_rare_spellings(self._queries, account, intents, used_among)
+        return with_all_names(self._queries, account, intents, used_among)
+
+    def _with_dated_spellings(
+        self, account: Account, intents: Sequence[Intent]
+    ) -> Sequence[Intent]:
+        """No log has a dated payment, so the index tells whose other spellings are worth a search."""
+        dated = [it for it in intents if it.details.created_ms is not None]
+        names = [(name, it.details.created_ms) for it in dated for name in it.others_in_log]
+        used = set[bytes]()
+        # The check for another `created` takes the same names, and fails at such a gap.
+        with unless_refused("pruned"):
+            used.update(self._names.used_among(self._queries, account, names) if names else ())
+        met = ((it, used.intersection(it.others_in_log) if used else ()) for it in intents)
+        return [it.having_used([*names]) if names else it for it, names in met]
 
     def _outcomes(
         self, account: Account, name: Intent, since: int
@@ -195,13 +224,11 @@ class Search:
         is_late = since > 1 or account.dated
         earlier = [] if is_late else among(self._unlogged(account))
         if account.log_since and not account.dated:
-            others = [*other_spellings(name.text or ""), *(name.rare or ())]
-            for reference in (name.reference, *others):
-                shown = shown_by_nodes(queries, account, [Intent(Cancel(), [reference])])
-                match shown.get(reference):
-                    case (VerifiedReceipt() as first) | Conflict(first=first):
-                        if reference == name.reference or not is_claim(account.id, first):
-                            return [*earlier, _with_receipt(queries, first)]
+            shown = [*shown_by_nodes(queries, account, [name]).values()]
+            shown += logged_otherwise(queries, account, [name]).get(name.reference, ())
+            logged = (it.first if isinstance(it, Conflict) else receipt_in(it) for it in shown)
+            if later := [_with_receipt(queries, it) for it in logged]:
+                return [*earlier, *sorted(later, key=lambda it: it.height)]
         first_height = since if is_late else account.log_since or account.height + 1
         return [*earlier, *among(Uses(map(use_in, own_entries(queries, account, first_height))))]
 

@@ -59,18 +59,7 @@ impl Asking<'_> {
                 }
                 Source::Nodes | Source::Signed => self.logged(&others, Awaited::All).await?,
             }),
-            Question::RareSpellings(places) => {
-                let named = |it: &Payment| Some((it.name.any_text()?.clone(), it.amount()));
-                let names =
-                    places.iter().map(|&it| named(&self.payments[it]).expect("it has a BIC"));
-                let asked = match self.source {
-                    Source::Index { asked, .. } => Some(asked),
-                    Source::Nodes | Source::Signed => None,
-                };
-                let wallet = self.search.wallet.as_deref();
-                let used = light.used_spellings(self.sender, names.collect(), asked, wallet);
-                Reply::RareSpellings(Box::pin(used).await?)
-            }
+            Question::Names(places) => Box::pin(self.rare_spellings(&places)).await?,
             Question::Fates { sought, wanted, proof, is_new } => {
                 // First, so that the mark is not above the state.
                 let is_lasting = sought.iter().all(|it| it.dating == Dating::Lasting);
@@ -123,6 +112,25 @@ impl Asking<'_> {
         Ok(found)
     }
 
+    /// As [`Question::Names`].
+    async fn rare_spellings(&self, places: &[usize]) -> Result<Reply> {
+        let payments = || places.iter().map(|&place| &self.payments[place]);
+        let texts = payments().map(|it| it.name.any_text().expect("it has a BIC").clone());
+        let (texts, wallet) = (texts.collect(), self.search.wallet.as_deref());
+        let read = |asked| Box::pin(self.light.used_spellings(self.sender, texts, asked, wallet));
+        Ok(match self.source {
+            Source::Index { asked, .. } if payments().all(|it| it.details.created.is_none()) => {
+                let own = Vec::from_iter(payments().map(Payment::reference));
+                match self.unless_halted(read(Some(asked)), &own).await {
+                    (Some(used), _) => Reply::Names(used?),
+                    (None, repeats) => Reply::Entries(repeats),
+                }
+            }
+            Source::Index { asked, .. } => Reply::Names(read(Some(asked)).await?),
+            Source::Nodes | Source::Signed => Reply::Names(read(None).await?),
+        })
+    }
+
     /// As [`Question::Spellings`]. The log is asked only for what the index has, or if there is none.
     async fn indexed(
         &self,
@@ -131,39 +139,49 @@ impl Asking<'_> {
         payers: Payers,
         asked: Instant,
     ) -> Result<Vec<Sent>> {
-        let (light, height) = (self.light, self.light.height());
+        let light = self.light;
         let currency = match payers {
             Payers::Before(version) if let Some(end) = light.end_of_orders_before(version) => {
                 Currency::Through(end)
             }
             _ => Currency::At(asked),
         };
-        let (index, mut repeats) = (light.index_of(self.sender), Vec::new());
-        let used = {
-            let mut read = pin!(index.lasting_among(&others, currency));
-            let mut used = timeout(HALT + 2 * light.block_time(), &mut read).await.ok();
-            if used.as_ref().map_or(light.height() == height, Result::is_err) {
-                tokio::select! {
-                    Ok(found) = self.logged(own, Awaited::Half) => repeats = found,
-                    late = &mut read, if used.is_none() => used = Some(late),
-                    else => {}
-                }
-            }
-            match used {
-                _ if repeats.len() == own.len() => return Ok(repeats),
-                Some(used) => used,
-                None => read.await,
-            }
-        };
+        let index = light.index_of(self.sender);
+        let (used, repeats) = self.unless_halted(index.lasting_among(&others, currency), own).await;
         let awaited = match used {
-            Ok(Some(used)) => {
+            None => return Ok(repeats),
+            Some(Ok(Some(used))) => {
                 others.retain(|it| used.contains(it));
                 Awaited::All
             }
-            Ok(None) if self.lacks_all(&others, currency).await => return Ok(repeats),
-            Ok(None) | Err(_) => Awaited::Half,
+            Some(Ok(None)) if self.lacks_all(&others, currency).await => return Ok(repeats),
+            Some(Ok(None) | Err(_)) => Awaited::Half,
         };
         Ok([repeats, self.logged(&others, awaited).await?].concat())
+    }
+
+    /// Waits for `read`, which needs a present state. If that fails or the chain seems to have halted, it also
+    /// gives the log's entries under `own`, and does without `read` if each of those has one.
+    async fn unless_halted<T>(
+        &self,
+        read: impl Future<Output = Result<T>>,
+        own: &[Reference],
+    ) -> (Option<Result<T>>, Vec<Sent>) {
+        let (light, height) = (self.light, self.light.height());
+        let (mut read, mut repeats) = (pin!(read), Vec::new());
+        let mut result = timeout(HALT + 2 * light.block_time(), &mut read).await.ok();
+        if result.as_ref().map_or(light.height() == height, Result::is_err) {
+            tokio::select! {
+                Ok(found) = self.logged(own, Awaited::Half) => repeats = found,
+                late = &mut read, if result.is_none() => result = Some(late),
+                else => {}
+            }
+        }
+        match result {
+            _ if repeats.len() == own.len() => (None, repeats),
+            Some(result) => (Some(result), repeats),
+            None => (Some(read.await), repeats),
+        }
     }
 
     /// Whether the state at hand, or an index that another process keeps, shows `references` unused.

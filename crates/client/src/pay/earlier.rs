@@ -17,7 +17,7 @@ use super::run::{Coverage, Reply, Seen};
 use crate::past::kept::afters;
 use crate::past::{Extent, Wanted};
 use crate::record::Sent;
-use crate::{Error, Light, Name, Result, Search};
+use crate::{Error, Light, Name, Names, Result, Search};
 
 /// Between the columns of this many payments, an interrupt or a timeout is noticed.
 const COLUMNS_AT_ONCE: usize = 1 << 14;
@@ -28,9 +28,8 @@ impl Light {
         &self,
         name: &Name,
     ) -> impl Iterator<Item = Reference> + use<> {
-        let text = name.any_text().filter(|_| self.may_have_columns());
-        let columns = Vec::from_iter(text.into_iter().flat_map(|it| it.in_columns()));
-        [name.reference()].into_iter().chain(name.former()).chain(columns)
+        let names = name.names(self.genesis().version);
+        [names.own()].into_iter().chain(names.usual()).chain(names.columns())
     }
 }
 
@@ -63,10 +62,14 @@ impl Asking<'_> {
         ))
     }
 
+    fn names(&self, place: usize) -> Names<'_> {
+        self.payments[place].name.names(self.light.genesis().version)
+    }
+
     fn wanted(&self, places: &[usize], more: Vec<(Reference, u32)>) -> Wanted {
         let of = |&place: &usize| {
-            let name = &self.payments[place].name;
-            [name.reference()].into_iter().chain(name.former()).map(move |it| (it, place as u32))
+            let names = self.names(place);
+            [names.own()].into_iter().chain(names.usual()).map(move |it| (it, place as u32))
         };
         Wanted::new(places.iter().flat_map(of).chain(more))
     }
@@ -102,15 +105,14 @@ impl Asking<'_> {
     /// A text has hundreds of spellings with the spaces of a column, so a list keeps only those that the account
     /// has used (journal/bugs/results-dropped-a-padding.md).
     async fn columns(&self, places: &[usize], extent: Extent<'_>) -> Result<Vec<(Reference, u32)>> {
-        let text = |place: usize| self.payments[place].name.text();
-        let used = match places.iter().any(|&place| text(place).is_some()) {
+        let used = match places.iter().any(|&it| self.payments[it].name.text().is_some()) {
             true => self.light.early_references_in(self.sender, extent).await?,
             false => HashSet::new(),
         };
         let mut found = Vec::new();
         for some in places.chunks(COLUMNS_AT_ONCE).take_while(|_| !used.is_empty()) {
             found.par_extend(some.par_iter().flat_map_iter(|&place| {
-                let columns = text(place).into_iter().flat_map(|it| it.in_columns());
+                let columns = self.names(place).columns();
                 columns.filter(|it| used.contains(it)).map(move |it| (it, place as u32))
             }));
             tokio::task::yield_now().await;

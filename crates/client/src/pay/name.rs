@@ -2,8 +2,9 @@
 //! comes first, and whether the payment is lasting (journal/one-way-to-pay.md).
 
 use keyturn_chain::Reference;
+use keyturn_crypto::ProtocolVersion;
 
-use crate::ReferenceText;
+use crate::{Names, ReferenceText};
 
 /// All attempts at a payment have the same name. It is made from a [`ReferenceText`] or a [`Reference`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -25,7 +26,14 @@ enum Kind {
 pub(super) struct Transaction {
     pub text: ReferenceText,
     pub claim: Option<Reference>,
-    pub spellings: Vec<Reference>,
+    /// With that of its claim.
+    spellings: Vec<Reference>,
+}
+
+impl Transaction {
+    pub fn has_spellings(&self) -> bool {
+        !self.spellings.is_empty()
+    }
 }
 
 impl From<Reference> for Name {
@@ -59,9 +67,10 @@ impl Name {
     pub fn transaction(
         text: ReferenceText,
         claim: Option<Reference>,
-        spellings: Vec<Reference>,
+        mut spellings: Vec<Reference>,
     ) -> Self {
         let reference = text.reference();
+        spellings.extend(claim);
         Self { reference, kind: Kind::Transaction(Transaction { text, claim, spellings }.into()) }
     }
 
@@ -77,23 +86,18 @@ impl Name {
         }
     }
 
-    /// The other references under which it may have been paid, but for its text's
-    /// [columns](ReferenceText::in_columns).
-    pub fn former(&self) -> Vec<Reference> {
+    /// All that it is called on a network that began with `first_version`.
+    pub fn names(&self, first_version: ProtocolVersion) -> Names<'_> {
         match &self.kind {
-            Kind::Text { text, also } => [&text.former(), &also[..]].concat(),
-            Kind::Transaction(it) => [it.text.former(), self.live_spellings()].concat(),
-            Kind::Bytes | Kind::Lasting | Kind::Drawn => Vec::new(),
+            Kind::Text { text, also } => Names::of(text, first_version).and(also),
+            Kind::Transaction(it) => Names::of(&it.text, first_version).and(&it.spellings),
+            Kind::Bytes | Kind::Lasting | Kind::Drawn => Names::only(self.reference),
         }
     }
 
-    /// Those of them that release 0.4.1 can pay under.
-    pub(super) fn live_spellings(&self) -> Vec<Reference> {
-        match &self.kind {
-            Kind::Text { text, .. } => text.other_spellings(),
-            Kind::Transaction(it) => it.spellings.iter().copied().chain(it.claim).collect(),
-            Kind::Bytes | Kind::Lasting | Kind::Drawn => Vec::new(),
-        }
+    /// Its [usual](Names::usual) other spellings, which are the same on every network.
+    pub fn former(&self) -> Vec<Reference> {
+        self.names(Names::ANY_NETWORK).usual()
     }
 
     /// The text that a person or a program gave it.

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use keyturn_chain::{
-    AccountId, Action, Amount, Details, End, Height, Life, Order, Pledge, Reference, TransferId,
-    Verdict,
+    AccountId, Action, Details, End, Height, Life, Order, Pledge, Reference, TransferId, Verdict,
 };
 use keyturn_crypto::MessageKey;
-use keyturn_names::Claim;
+use keyturn_names::{Claim, Names};
 
 use super::Name;
 use super::run::Seen;
@@ -68,15 +67,6 @@ impl Payment {
         self.name.reference()
     }
 
-    /// What it pays or holds.
-    pub(super) fn amount(&self) -> Option<Amount> {
-        match &self.action {
-            Action::Pay { amount, .. } | Action::Hold { amount, .. } => Some(*amount),
-            Action::Message(message) => message.purpose.amount(),
-            _ => None,
-        }
-    }
-
     /// The order that makes this payment alone, or that is its member of a bulk.
     pub fn order(&self, sender: AccountId, last_valid: Height) -> Order {
         if let Action::End(end) = &self.action {
@@ -88,14 +78,15 @@ impl Payment {
 
     /// The reference of its order `id`, which may have been made under another spelling of its name.
     pub fn reference_in(&self, sender: AccountId, id: TransferId) -> Reference {
-        let (own, text) = (self.reference(), self.name.any_text());
+        let own = self.reference();
         let life = if id.is_long() { Life::Long } else { Life::Window };
         let fits = |&reference: &Reference| {
             let mut forms = self.forms(sender, id.last_valid());
             forms.any(|form| Order { reference, life: life.clone(), ..form }.id() == id)
         };
-        let rare = text.into_iter().flat_map(|it| it.in_columns().chain(it.rare_spellings()));
-        [own].into_iter().chain(self.name.former()).chain(rare).find(fits).unwrap_or(own)
+        // The order's id tells, so the names of any network will do.
+        let others = || self.name.names(Names::ANY_NETWORK).all().into_iter().find(fits);
+        Some(own).filter(fits).or_else(others).unwrap_or(own)
     }
 
     /// Its order, and those of its other forms.

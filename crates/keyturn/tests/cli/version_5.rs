@@ -105,9 +105,9 @@ fn finish_the_drafts(sandbox: &Sandbox) {
     let sign = |file: &str| format!("payment sign {file} --from cold --offline --out signed");
     sandbox.fails("unchecked", &sign("new"));
     sandbox.snapshot("vault/earlier", "cold/earlier");
-    sandbox.fails("conflict", &sign("repeat"));
+    assert!(sandbox.fails("unchecked", &sign("repeat")).contains("has used the reference"));
     sandbox.fails("unchecked", &sign("unproved"));
-    sandbox.fails("conflict", "payment sign repeat --from vault --out signed");
+    sandbox.fails("exists", "payment sign repeat --from vault --out signed");
     sandbox.ok(&sign("new"));
     assert_eq!(sandbox.ok("payment submit signed")["earlier"], 0);
     assert_eq!(sandbox.ok("payment submit open")["earlier"], 1);

@@ -1,7 +1,7 @@
 //! Withdraws a draft, by orders that use up its references.
 
 use keyturn_chain::{Amount, Outcome, Reason, Transfer};
-use keyturn_client::{Light, Paid, Record};
+use keyturn_client::{Fate, Light, Paid, Payment, Record, Search};
 
 use super::document::{Document, Form, Line};
 use super::request::longest_life;
@@ -74,13 +74,53 @@ impl Document {
         transfers: Vec<Transfer>,
         mut on_result: impl FnMut() + Send,
     ) -> Result<Vec<Withdrawal>> {
+        let search = self.search(&transfers, light.genesis().window_blocks);
         let paid = self.send(light, &payroll.payments, transfers, &mut |_, _| on_result()).await?;
         let mut ends = Vec::from_iter(paid.into_iter().map(Withdrawal::from));
+        self.heed_other_names(light, payroll, &search, &mut ends).await?;
         for end in &mut ends {
             if let Withdrawal::TooLate(first) = end {
                 first.outcome = light.end_of(first).await?.map_or(first.outcome, |it| it.outcome);
             }
         }
         Ok(ends)
+    }
+
+    /// A cancellation takes only the draft's own spelling, so the payment may have been made under another.
+    async fn heed_other_names(
+        &self,
+        light: &Light,
+        payroll: &Payroll,
+        search: &Search,
+        ends: &mut [Withdrawal],
+    ) -> Result<()> {
+        let (mut named, mut open) = (Vec::new(), Vec::new());
+        for ((row, order), end) in payroll.rows.iter().zip(&payroll.payments).zip(ends) {
+            let names = light.names(&row.reference);
+            let has_others = !names.usual_in_log().is_empty() || names.namesake().is_some();
+            let is_unpaid = match &*end {
+                Withdrawal::Done => true,
+                Withdrawal::TooLate(first) => first.outcome.is_rejected(),
+                Withdrawal::Unknown(_) => false,
+            };
+            if has_others && is_unpaid {
+                named.push(Payment { name: row.reference.clone().into(), ..order.clone() });
+                open.push(end);
+            }
+        }
+        if named.is_empty() {
+            return Ok(());
+        }
+        let attempts = light.known_attempts(self.sender, &named, search).await;
+        for (end, fate) in open.into_iter().zip(attempts.map_err(Error::of_search)?.fates) {
+            match fate {
+                Fate::Taken(paid) if !paid.outcome.is_rejected() => {
+                    *end = Withdrawal::TooLate(paid)
+                }
+                Fate::Hidden(cause) => *end = Withdrawal::Unknown(cause),
+                _ => {}
+            }
+        }
+        Ok(())
     }
 }

@@ -59,11 +59,13 @@ impl Check<'_> {
             let attempts =
                 light.attempts_before_signing(document.sender, &payroll.payments, search);
             let Attempts { fates, .. } = attempts.await.map_err(Error::of_search)?;
+            let is_made = |it: &Fate| matches!(it, Fate::Made(it) if !it.outcome.is_rejected());
+            self.refuse_used(fates.iter().position(is_made), Error::Made)?;
             let ended = fates.iter().position(|fate| !fate.is_open());
             if let Some(Paid::Refused(cause)) = ended.and_then(|at| fates[at].paid()) {
                 return Err(cause.into());
             }
-            self.refuse_used(ended)?;
+            self.refuse_used(ended, Error::Conflict)?;
             is_unpaid = !fates.contains(&Fate::Unshown);
         }
         let blocks = document.last_valid.since(height);
@@ -121,7 +123,9 @@ impl Check<'_> {
             return Err(Error::Unchecked(cause.into()));
         };
         let places = self.references();
-        self.refuse_used(list.used(places.keys().copied())?.iter().map(|it| places[it]).min())?;
+        let first = list.used(places.keys().copied())?.iter().map(|it| places[it]).min();
+        // The list does not show whether that order was this very payment.
+        self.refuse_used(first, Error::Unchecked)?;
         match genesis.version < ProtocolVersion::V3 {
             true => self.refuse_columns(list.all()?.into_iter()),
             false => Ok(()),
@@ -175,13 +179,13 @@ impl Check<'_> {
         let used = HashSet::<_>::from_iter(early);
         let is_used =
             |row: &Row| !used.is_empty() && row.reference.in_columns().any(|it| used.contains(&it));
-        self.refuse_used(self.payroll.rows.par_iter().position_first(is_used))
+        self.refuse_used(self.payroll.rows.par_iter().position_first(is_used), Error::Unchecked)
     }
 
-    fn refuse_used(&self, place: Option<usize>) -> Result<()> {
+    fn refuse_used(&self, place: Option<usize>, kind: fn(String) -> Error) -> Result<()> {
         let Some(place) = place else { return Ok(()) };
         let reference = self.payroll.rows[place].reference.as_str();
-        Err(Error::Conflict(format!(
+        Err(kind(format!(
             "the account has used the reference {reference:?} already. Draft the same references anew, \
              which leaves out what is paid"
         )))

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep};
 
 pub use self::names::UsedNames;
 pub(crate) use self::names::{Currency, OpenNames, is_received};
+pub(crate) use self::plain::UsedSpellings;
 use super::run::{Item, Run, RunName};
 use crate::light::off_thread;
 use crate::log::Sender;

@@ -1,9 +1,10 @@
 //! Finds the rare spellings of `BIC/TXID` under which an earlier release has paid
 //! (journal/one-name-for-a-payment.md).
 //!
-//! A name has about 2,400, and the chain has only their hashes. So this keeps the references and amounts of the
-//! account's *plain* payments: those that are no transaction's, up to the end of protocol version 6. A name
-//! is hashed in every way only if one of them has its amount.
+//! A name has about 2,400, and the chain has only their hashes. So this keeps the references of the account's
+//! *plain* orders: all that can have been signed before protocol version 7, but for a gateway's marked
+//! transactions and their claims. Neither an order's action nor its amount or outcome matters, since a look-up
+//! knows none of them.
 
 use std::convert::Infallible;
 use std::io;
@@ -12,10 +13,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use hashbrown::HashSet;
-use keyturn_chain::{AccountId, Amount, Entry, Height, LogProof, Reference, Role};
+use keyturn_chain::{AccountId, Entry, Height, LogProof, Reference};
 use keyturn_crypto::{Hash, ProtocolVersion};
 use keyturn_names::has_mark;
 use parking_lot::RwLock;
+use rayon::prelude::*;
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -25,13 +27,22 @@ use crate::light::off_thread;
 use crate::log::{Awaited, Sender};
 use crate::past::run::Run;
 use crate::past::{Extent, Wanted};
-use crate::{Light, ReferenceText, Result, Statement};
+use crate::record::Sent;
+use crate::{Error, Light, ReferenceText, Result, Statement};
 
 /// With no list of plain payments, the spellings of this many names are asked for together.
 const NAMES_AT_ONCE: usize = 64;
 
-/// A text that names a transaction with a BIC, and its payment's amount, if it has one.
-pub(crate) type Named = (ReferenceText, Option<Amount>);
+/// Release 0.5.0 keeps `plain`, whose mark lies beyond orders that it has left out.
+const DIRECTORY: &str = "unmarked";
+
+/// The rare spellings that an account may have used.
+pub(crate) struct UsedSpellings {
+    /// Those of each name.
+    pub each: Vec<Vec<Reference>>,
+    /// Why some of its orders were not searched, if nodes have pruned them.
+    pub gap: Option<Error>,
+}
 
 pub(super) struct PlainPayments {
     account: AccountId,
@@ -57,19 +68,9 @@ fn of_reference(reference: Reference) -> Fingerprint {
     Fingerprint(*reference.0.first_chunk().expect("a reference has 16 bytes"))
 }
 
-fn of_amount(amount: Amount) -> Fingerprint {
-    Fingerprint(amount.0.to_be_bytes())
-}
-
-fn is_plain(entry: &Entry) -> bool {
-    matches!(entry.role, Role::Payer | Role::Reserver)
-        && !entry.outcome.is_rejected()
-        && !has_mark(&entry.details.memo, entry.amount)
-}
-
 impl PlainPayments {
     pub fn open(light: &Light, account: AccountId) -> Self {
-        let index = light.index("plain", account);
+        let index = light.index(DIRECTORY, account);
         let stored = index.as_ref().and_then(|it| Stored::open(it).ok());
         let known = Known { mark: stored.as_ref().map(|it| it.mark), stored, ..Known::default() };
         Self { account, index, known: known.into(), turn: ().into(), is_building: false.into() }
@@ -85,9 +86,15 @@ impl PlainPayments {
         if !goes_on || mark.through >= end.min(page.through) {
             return;
         }
-        let plain = || page.entries.iter().filter(|it| it.height <= end && is_plain(it));
-        let amounts = HashSet::<_>::from_iter(plain().map(|it| of_amount(it.amount)));
-        let new = Vec::from_iter(plain().map(|it| of_reference(it.reference)).chain(amounts));
+        let start = light.start_of(ProtocolVersion::V7);
+        let short_end = start.map_or(end, |it| it + light.genesis().window_blocks);
+        let is_plain = |entry: &&Entry| {
+            entry.height <= if entry.transfer.is_long() { end } else { short_end }
+                && Sent::of(entry).is_some_and(|it| !it.is_claim(self.account))
+                && !has_mark(&entry.details.memo, entry.amount)
+        };
+        let plain = page.entries.iter().filter(is_plain);
+        let new = Vec::from_iter(plain.map(|it| of_reference(it.reference)));
         known.all.iter_mut().for_each(|all| all.extend(&new));
         known.unstored.extend(new);
         known.mark = Some(Bookmark { through: page.through, hash: page.closing_hash });
@@ -166,11 +173,10 @@ impl PlainPayments {
     }
 
     /// `None` if it has been started anew since it was loaded.
-    fn spellings_of(&self, (text, amount): &Named) -> Option<Vec<Reference>> {
+    fn spellings_of(&self, text: &ReferenceText) -> Option<Vec<Reference>> {
         let known = self.known.read();
         let all = known.all.as_ref()?;
-        let may_be_paid = amount.map_or(!all.is_empty(), |it| all.contains(&of_amount(it)));
-        let spellings = may_be_paid.then(|| text.rare_spellings()).into_iter().flatten();
+        let spellings = (!all.is_empty()).then(|| text.rare_spellings()).into_iter().flatten();
         Some(spellings.filter(|&it| all.contains(&of_reference(it))).collect())
     }
 
@@ -190,21 +196,21 @@ impl PlainPayments {
 }
 
 impl Light {
-    /// The rare spellings of each of `names` that `sender` may have paid under. It covers the blocks up to that
+    /// The [rare](crate::Names::rare) spellings of `names` that `sender` may have used. It covers the blocks up to that
     /// state, or all that had been committed when the payments were `asked` for.
     pub(crate) async fn used_spellings(
         &self,
         sender: &Sender,
-        names: Vec<Named>,
+        names: Vec<ReferenceText>,
         asked: Option<Instant>,
         wallet: Option<&Path>,
-    ) -> Result<Vec<Vec<Reference>>> {
+    ) -> Result<UsedSpellings> {
         let (index, end) = (self.index_of(sender), self.end_of_orders_before(ProtocolVersion::V7));
         let currency = match asked {
             Some(asked) => end.map_or(Currency::At(asked), Currency::Through),
             None => Currency::Through(sender.height),
         };
-        let (plain, names) = (index.plain(), Arc::<[Named]>::from(names));
+        let (plain, names) = (index.plain(), Arc::<[ReferenceText]>::from(names));
         while !plain.is_building.load(Ordering::Relaxed)
             || plain.next_to_read(self, index.mark()).is_none()
         {
@@ -220,54 +226,72 @@ impl Light {
                 }
             }
             let (searched, names) = (plain.clone(), names.clone());
-            let search = move || names.iter().map(|it| searched.spellings_of(it)).collect();
-            if let Some(found) = off_thread(search).await {
+            let search = move || {
+                let names = names.par_iter().with_min_len(NAMES_AT_ONCE);
+                names.map(|it| searched.spellings_of(it)).collect()
+            };
+            if let Some(each) = off_thread(search).await {
                 if asked.is_none() {
                     plain.store().await;
                 }
-                return Ok(found);
+                return Ok(UsedSpellings { each, gap: None });
             }
         }
-        let mut found = Vec::new();
+        let (mut each, mut gap) = (Vec::new(), None);
         for some in names.chunks(NAMES_AT_ONCE) {
-            let all = Vec::from_iter(some.iter().flat_map(|it| it.0.rare_spellings()));
-            let used = self.used_among(sender, &all, currency, wallet).await?;
+            let all = Vec::from_iter(some.iter().flat_map(ReferenceText::rare_spellings));
+            let mut used = HashSet::new();
+            let later = self.add_used_since_log(sender, &all, currency, &mut used).await;
+            let earlier = self.add_used_before_log(sender, &all, wallet, &mut used).await;
+            for error in [later, earlier].into_iter().filter_map(Result::err) {
+                gap = Some(if error.is_pruned() { error } else { return Err(error) });
+            }
             let is_used = |it: &Reference| used.contains(it);
-            found.extend(some.iter().map(|it| it.0.rare_spellings().filter(is_used).collect()));
+            each.extend(some.iter().map(|it| it.rare_spellings().filter(is_used).collect()));
         }
-        Ok(found)
+        Ok(UsedSpellings { each, gap })
     }
 
-    /// Those of `references` that `sender` has used, as far as that shows without its statement.
-    async fn used_among(
+    /// Adds those of `references` that `sender` has used, as far as that shows without its statement.
+    async fn add_used_since_log(
         &self,
         sender: &Sender,
         references: &[Reference],
         currency: Currency,
-        wallet: Option<&Path>,
-    ) -> Result<HashSet<Reference>> {
-        let (index, mut used) = (self.index_of(sender), HashSet::new());
+        used: &mut HashSet<Reference>,
+    ) -> Result<()> {
+        let (index, mut dated) = (self.index_of(sender), Ok(()));
         if sender.floor().is_some() {
             let names = Vec::from_iter(references.iter().map(|&it| (it, None)));
-            let uses = unless_pruned(index.uses(&names, currency).await)?;
-            used.extend(references.iter().zip(uses).filter(|it| it.1[0]).map(|it| *it.0));
+            dated = index.uses(&names, currency).await.map(|uses| {
+                let uses = references.iter().zip(uses);
+                used.extend(uses.filter(|it| it.1.contains(&true)).map(|it| *it.0));
+            });
+            if !dated.as_ref().is_err_and(Error::is_pruned) {
+                return dated;
+            }
         } else if let Ok(Some(indexed)) = index.lasting_among(references, currency).await {
             used.extend(indexed);
-        } else {
-            let keep = |it: LogProof| _ = used.insert(it.entry.key.reference);
-            self.log_entries_from(Awaited::Half, sender.id(), references, keep).await?;
+            return Ok(());
         }
+        let keep = |it: LogProof| _ = used.insert(it.entry.key.reference);
+        self.log_entries_from(Awaited::Half, sender.id(), references, keep).await?;
+        dated
+    }
+
+    async fn add_used_before_log(
+        &self,
+        sender: &Sender,
+        references: &[Reference],
+        wallet: Option<&Path>,
+        used: &mut HashSet<Reference>,
+    ) -> Result<()> {
         if sender.account.sent().count > 0 {
             let wanted = Wanted::new(references.iter().map(|&it| (it, 0)));
             let (id, whole) = (sender.id(), Extent::Whole(wallet));
-            let earlier = self.search(id, Some(sender), &wanted, whole, sender.height).await;
-            used.extend(unless_pruned(earlier)?.iter().map(|it| it.reference));
+            let earlier = self.search(id, Some(sender), &wanted, whole, sender.height).await?;
+            used.extend(earlier.iter().map(|it| it.reference));
         }
-        Ok(used)
+        Ok(())
     }
-}
-
-/// The search for a name's usual spellings has already stopped each payment that such a gap must stop.
-fn unless_pruned<T>(found: Result<Vec<T>>) -> Result<Vec<T>> {
-    found.or_else(|error| if error.is_pruned() { Ok(Vec::new()) } else { Err(error) })
 }

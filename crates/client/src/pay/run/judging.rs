@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use keyturn_chain::{Action, Order, Outcome, Reference};
 use keyturn_crypto::Hash;
-use keyturn_names::is_of_transaction;
+use keyturn_names::{Rank, is_of_transaction};
 
 use super::{Check, Doubt, Run, State, Wait};
 use crate::record::Sent;
@@ -30,6 +30,8 @@ pub(super) struct Evidence {
     seen: Vec<Seen>,
     needs: Need,
     has_asked_for_own: bool,
+    /// Whether its search has left out the namesake, which may have been paid where the payment was not.
+    lacks_namesake: bool,
     /// Whether a claim has its text's reference, and the log was asked for that transaction.
     has_followed_claim: bool,
     otherwise: Otherwise,
@@ -62,13 +64,15 @@ impl Evidence {
     /// What `check` has found.
     pub fn after(check: Check, seen: Vec<Seen>) -> Self {
         let (needs, otherwise) = (Need::Nothing, Otherwise::Passes(check));
-        Self { seen, needs, has_asked_for_own: false, has_followed_claim: false, otherwise }
+        let (has_asked_for_own, lacks_namesake, has_followed_claim) = (false, false, false);
+        Self { seen, needs, has_asked_for_own, lacks_namesake, has_followed_claim, otherwise }
     }
 
     /// What the log and the statement have shown under all its names.
     pub fn of_statement(seen: Vec<Seen>, doubt: Option<Doubt>, gap: Option<Error>) -> Self {
         let otherwise = Otherwise::Concludes(doubt, gap);
-        Self { has_asked_for_own: true, otherwise, ..Self::after(Check::Fate, seen) }
+        let known = Self::after(Check::Fate, seen);
+        Self { has_asked_for_own: true, lacks_namesake: true, otherwise, ..known }
     }
 
     pub fn wait(&self) -> Wait {
@@ -113,6 +117,9 @@ impl Run<'_> {
             }
         }
         let has_own = evidence.seen.iter().any(|it| it.sent.reference == own);
+        let is_rejected =
+            !outcomes.is_empty() && outcomes.iter().all(|it| it.1.record.outcome.is_rejected());
+        let namesake = self.names(place).namesake().filter(|_| evidence.lacks_namesake);
         match (needs, claimed) {
             (Need::Order(_), _) => {}
             // Another order under another spelling must not hide its own outcome.
@@ -123,6 +130,9 @@ impl Run<'_> {
             (_, Some(transaction)) if outcomes.is_empty() && !evidence.has_followed_claim => {
                 (needs, evidence.has_followed_claim) = (Need::Entry(transaction), true);
             }
+            _ if is_rejected && let Some(namesake) = namesake => {
+                (needs, evidence.lacks_namesake) = (Need::Entry(namesake), false);
+            }
             _ => {}
         }
         if !matches!(needs, Need::Nothing) {
@@ -130,10 +140,15 @@ impl Run<'_> {
         }
         let is_under_former = outcomes.iter().any(|(_, sent)| sent.reference != own);
         self.marks[place].is_under_former |= is_under_former || claimed.is_some();
-        // A tie goes to the outcome with which the chain itself answers a repeat, and then to the first.
-        let is_kept = |sent: &Sent| sent.reference == own && self.is_logged(sent.record.height);
-        let best =
-            outcomes.into_iter().rev().max_by_key(|(paid, sent)| (weight(paid), is_kept(sent)));
+        let rank = |(paid, sent): &(Paid, Sent)| {
+            let is_own = sent.reference == own && self.is_logged(sent.record.height);
+            let is_alike = matches!(paid, Paid::Now(_) | Paid::Before(_));
+            // An order whose block is gone may be another payment's altogether.
+            let is_read = !matches!(paid, Paid::Refused(cause) if cause.is_pruned());
+            (is_read, Rank::of(sent.record.outcome, is_alike, is_own))
+        };
+        // A tie goes to the first.
+        let best = outcomes.into_iter().rev().max_by_key(rank);
         match (best, evidence.otherwise) {
             (Some((paid, _)), _) => self.end(place, paid),
             _ if claimed.is_some() => self.refuse(place, Error::Claimed),
@@ -144,11 +159,11 @@ impl Run<'_> {
 
     fn read(&self, place: usize, seen: &Seen, has_followed_claim: bool) -> Reading {
         let (payment, Sent { reference, record }) = (&self.payments[place], seen.sent);
-        let (is_own, text) = (reference == payment.reference(), payment.name.text());
+        let (names, is_own) = (self.names(place), reference == payment.reference());
         if seen.sent.is_claim(self.sender.id()) {
-            match text.filter(|it| it.is_special()).and_then(|it| it.transaction()) {
+            match names.claimant() {
                 _ if !is_own => return Reading::Nothing,
-                Some(transaction) => return Reading::Claim(transaction.reference()),
+                Some(transaction) => return Reading::Claim(transaction),
                 None => {}
             }
         }
@@ -157,9 +172,7 @@ impl Run<'_> {
             return Reading::Outcome(Paid::Refused(Error::Respelt { reference, first: record }));
         }
         let guessed = payment.attempt_at(self.sender.id(), seen);
-        let is_namesake = !is_own
-            && !has_followed_claim
-            && text.is_some_and(|it| it.namesake() == Some(reference));
+        let is_namesake = !is_own && !has_followed_claim && names.namesake() == Some(reference);
         let is_hold = |action: &Action| matches!(action, Action::Hold { .. });
         let order: &Order = match (&guessed, self.orders.get(&record.id)) {
             (Some(order), _) | (None, Some(Ok(order))) => order,
@@ -178,15 +191,5 @@ impl Run<'_> {
             (None, true) => Paid::Before(record),
             (None, false) => Paid::Conflict(record),
         })
-    }
-}
-
-/// Of a name's several outcomes, money that has moved counts most, since it must not be reported as unpaid.
-fn weight(paid: &Paid) -> u8 {
-    match paid {
-        Paid::Now(record) | Paid::Before(record) if !record.outcome.is_rejected() => 3,
-        Paid::Now(_) | Paid::Before(_) => 2,
-        Paid::Conflict(_) => 1,
-        Paid::Refused(_) => 0,
     }
 }

@@ -25,7 +25,7 @@ pub(super) use self::questions::{Asked, Coverage, Payers, Question, Reply};
 use super::{Paid, Payment};
 use crate::fate::Proof;
 use crate::log::Sender;
-use crate::{Absence, Error, Fate, Result};
+use crate::{Absence, Error, Fate, Names, Result};
 
 /// What a run is for.
 #[derive(Debug, Clone)]
@@ -86,6 +86,9 @@ pub(super) struct View {
 /// What comes before a signature, in order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Check {
+    /// A name with a BIC has too many spellings to ask for, so this finds those that the account has used. Every
+    /// later check takes them, and so none can end the payment in ignorance of one.
+    Names,
     /// The orders from before protocol version 5, which the chain would pay again.
     Earlier,
     /// Its outcome so far. Sending finds that too, so this is only for a run that may not send.
@@ -99,8 +102,6 @@ enum Check {
     Claim,
     /// To the chain each spelling of a name is a reference of its own (journal/one-name-for-a-payment.md).
     Spellings,
-    /// A name with a BIC has too many to ask for. If the account has used a rare one, the checks begin again with it.
-    RareSpellings,
     /// The claim has had its outcome.
     Claimed,
     /// A misspelt text makes no new payment.
@@ -108,13 +109,13 @@ enum Check {
 }
 
 const CHECKS: [Check; 9] = [
+    Check::Names,
     Check::Earlier,
     Check::Fate,
     Check::Floor,
     Check::Reuse,
     Check::Claim,
     Check::Spellings,
-    Check::RareSpellings,
     Check::Claimed,
     Check::Misspelt,
 ];
@@ -147,11 +148,11 @@ enum Wait {
     Orders,
     /// A dated account's present floor.
     Sender,
+    Names,
     Earlier,
     Fate,
     Reuse,
     Spellings,
-    RareSpellings,
     /// The statement, for its [`Doubt`].
     Proof,
     /// It is too old. That advises a new payment, so it takes a reference that has paid under no other time.
@@ -166,11 +167,11 @@ const WAITS: [Wait; 12] = [
     Wait::Log,
     Wait::Orders,
     Wait::Sender,
+    Wait::Names,
     Wait::Earlier,
     Wait::Fate,
     Wait::Reuse,
     Wait::Spellings,
-    Wait::RareSpellings,
     Wait::Proof,
     Wait::LastUse,
     Wait::Holder,
@@ -239,6 +240,8 @@ pub(super) struct Run<'a> {
     orders: HashMap<TransferId, Result<Order>>,
     /// By place, the rare spellings of a name that the account has used.
     rare: HashMap<usize, Vec<Reference>>,
+    /// Why it may have used more of them. No such name is then signed, or called unpaid.
+    rare_gap: Option<Error>,
     sending: attempts::Sending,
     /// The places that have ended since the shell last asked, and how many have not.
     ended: Vec<usize>,
@@ -270,6 +273,7 @@ impl<'a> Run<'a> {
             ready: VecDeque::new(),
             orders: HashMap::new(),
             rare: HashMap::new(),
+            rare_gap: None,
             sending: attempts::Sending::default(),
             ended: Vec::new(),
             failure: None,
@@ -279,7 +283,7 @@ impl<'a> Run<'a> {
         };
         for place in 0..count {
             if run.result(place).is_none() {
-                run.check_from(place, Check::Earlier);
+                run.check_from(place, Check::Names);
             }
         }
         run
@@ -304,7 +308,6 @@ impl<'a> Run<'a> {
         let (payment, marks, goal) = (&self.payments[place], self.marks[place], &self.setup.goal);
         let (name, waits) =
             (&payment.name, |wait, is_due: bool| is_due.then_some(State::Waiting(wait)));
-        let is_signed = matches!(goal, Goal::Submit { .. } | Goal::LookUp { is_signed: true, .. });
         match check {
             Check::Floor => {
                 self.is_below_floor(place).then(|| State::Doubted(Doubt::BelowFloor.into()))
@@ -312,21 +315,20 @@ impl<'a> Run<'a> {
             _ if name.is_drawn() || matches!(goal, Goal::Submit { is_new: true, .. }) => None,
             Check::Reuse => waits(Wait::Reuse, self.is_dated() && can_be_paid_again(payment)),
             _ if marks.has_passed => None,
+            Check::Names => waits(Wait::Names, !marks.is_looked_up && self.names(place).has_rare()),
             Check::Earlier => waits(Wait::Earlier, self.sender.account.sent().count > 0),
             Check::Fate => waits(Wait::Fate, !matches!(goal, Goal::Share { .. } | Goal::List)),
+            Check::Claim if let Some(gap) = self.rare_gap(place) => {
+                Some(State::Doubted(Doubt::Unindexed(gap.clone()).into()))
+            }
             Check::Claim if marks.claim != ClaimStage::Unsent => None,
             Check::Claim => self.claim(place).map(|_| State::Claimable),
             Check::Spellings => {
                 waits(Wait::Spellings, !marks.is_looked_up && self.has_spellings(place))
             }
-            Check::RareSpellings if self.rare.contains_key(&place) => None,
-            Check::RareSpellings => {
-                let is_old = self.setup.first_version < ProtocolVersion::V7;
-                waits(Wait::RareSpellings, is_old && !marks.is_looked_up && name.has_bic())
-            }
             Check::Claimed => (marks.claim == ClaimStage::Sent).then_some(State::Claiming),
             Check::Misspelt => {
-                let right = name.text().filter(|_| !is_signed)?.right_spelling()?;
+                let right = name.text().filter(|_| !self.is_signed())?.right_spelling()?;
                 Some(State::Doubted(Doubt::Misspelt(right).into()))
             }
         }
@@ -369,6 +371,19 @@ impl<'a> Run<'a> {
             true => self.refuse(place, cause),
             false => _ = self.failure.get_or_insert(cause),
         }
+    }
+
+    fn names(&self, place: usize) -> Names<'a> {
+        self.payments[place].name.names(self.setup.first_version)
+    }
+
+    fn rare_gap(&self, place: usize) -> Option<&Error> {
+        self.rare_gap.as_ref().filter(|_| self.names(place).has_rare())
+    }
+
+    /// Whether its payments were signed elsewhere, after the checks of that signer.
+    fn is_signed(&self) -> bool {
+        matches!(self.setup.goal, Goal::Submit { .. } | Goal::LookUp { is_signed: true, .. })
     }
 
     fn is_shared(&self) -> bool {
@@ -426,7 +441,8 @@ impl<'a> Run<'a> {
     /// orders must have `covered`, or since.
     fn absence(&self, place: usize, covered: Coverage) -> Option<Absence> {
         let is_dated = self.payments[place].details.created.is_some();
-        self.marks[place].absent.filter(|_| is_dated || self.coverage >= covered)
+        let is_whole = (is_dated || self.coverage >= covered) && self.rare_gap(place).is_none();
+        self.marks[place].absent.filter(|_| is_whole)
     }
 
     /// What a look-up has shown of each payment.

@@ -8,7 +8,8 @@ use super::judging::Evidence;
 use super::{Check, Doubt, Goal, Run, Seen, State, View, WAITS, Wait, can_be_paid_again};
 use crate::fate::{Findings, Proof, Sought};
 use crate::log::Sender;
-use crate::past::Wanted;
+use crate::past::{UsedSpellings, Wanted};
+use crate::pay::name::Transaction;
 use crate::record::Sent;
 use crate::{Dating, Error, Record, Result};
 
@@ -18,6 +19,9 @@ const NAMED: usize = 16;
 pub(in crate::pay) enum Question {
     /// The account's present state.
     Sender,
+    /// The rare spellings that it may have used, of the names at these places. In a halt, the log's entries under
+    /// all of their own references will do instead.
+    Names(Vec<usize>),
     /// Its orders from before protocol version 5 under any name of the payments at these places, and under
     /// these further references of some.
     Earlier(Vec<usize>, Vec<(Reference, u32)>),
@@ -30,8 +34,6 @@ pub(in crate::pay) enum Question {
         own: Vec<Reference>,
         payers: Payers,
     },
-    /// The rare spellings that the account may have paid under, of the names at these places.
-    RareSpellings(Vec<usize>),
     /// The outcomes of these payments, or the proof that they have had none. It takes the account's state at
     /// hand if `is_new` is `None`, and else a recent one or a new one.
     Fates {
@@ -64,11 +66,11 @@ pub(in crate::pay) enum Payers {
 
 pub(in crate::pay) enum Reply {
     Sender(Sender),
+    Names(UsedSpellings),
     /// Each order with its payment's place, unless nothing tells whether it is that payment.
     Earlier(Vec<(usize, Result<Seen>)>, Coverage),
     /// For `Log` and `Spellings`. Nothing proves that there are no others.
     Entries(Vec<Sent>),
-    RareSpellings(Vec<Vec<Reference>>),
     Fates(Sender, Findings),
     Uses(Vec<[bool; 2]>),
     Orders(Vec<Result<Order>>),
@@ -121,7 +123,7 @@ impl Run<'_> {
             Wait::Spellings => others(Self::spellings),
             Wait::Fate | Wait::Proof | Wait::Reuse => others(Self::former),
             Wait::LastUse => others(|run, place| {
-                let namesake = run.payments[place].name.text().and_then(|it| it.namesake());
+                let namesake = run.names(place).namesake();
                 run.former(place).into_iter().chain(namesake).collect()
             }),
             _ => Vec::new(),
@@ -145,7 +147,7 @@ impl Run<'_> {
         match wait {
             Wait::Sender => Question::Sender,
             Wait::Earlier => Question::Earlier(places.clone(), others.clone()),
-            Wait::RareSpellings => Question::RareSpellings(places.clone()),
+            Wait::Names => Question::Names(places.clone()),
             Wait::Log => Question::Log(other_references()),
             Wait::Orders => {
                 let needed = places.iter().filter_map(|&place| self.needed_order(place));
@@ -199,16 +201,12 @@ impl Run<'_> {
     /// The other references under which the payment at `place` may have had an outcome since protocol
     /// version 5. A list can afford those that no release is known to have used since.
     fn former(&self, place: usize) -> Vec<Reference> {
-        let name = &self.payments[place].name;
-        if !matches!(self.setup.goal, Goal::Share { .. } | Goal::Whole) {
-            return [name.former(), self.rare_spellings(place)].concat();
-        }
-        // Release 0.4.0 took a text in quotes, and cannot run a network that began after version 5.
-        let text = name.any_text().filter(|_| self.setup.first_version <= ProtocolVersion::V5);
-        let mut former = name.live_spellings();
-        former.extend(text.map(|it| it.in_quotes()));
-        former.extend(self.rare_spellings(place));
-        former
+        let usual = match self.setup.goal {
+            Goal::Share { .. } | Goal::Whole => self.names(place).usual_in_log(),
+            _ => self.names(place).usual(),
+        };
+        // A rare one that the account has used may be a usual one too.
+        usual.into_iter().chain(self.rare_spellings(place)).sorted_unstable().dedup().collect()
     }
 
     fn rare_spellings(&self, place: usize) -> Vec<Reference> {
@@ -222,7 +220,7 @@ impl Run<'_> {
         let is_lasting = payment.details.created.is_none();
         let mut spellings = if is_lasting && !is_asked { self.former(place) } else { Vec::new() };
         spellings.retain(|&it| Some(it) != self.claim(place));
-        spellings.extend(payment.name.text().and_then(|it| it.namesake()));
+        spellings.extend(self.names(place).namesake());
         spellings
     }
 
@@ -238,7 +236,7 @@ impl Run<'_> {
         let is_right = name.text().is_none_or(|it| it.right_spelling().is_none());
         let has_member_id = || match name.text() {
             Some(text) => text.namesake().is_some(),
-            None => !name.live_spellings().is_empty(),
+            None => name.as_transaction().is_some_and(Transaction::has_spellings),
         };
         match name.has_bic() {
             true if is_right => Payers::Before(ProtocolVersion::V7),
@@ -284,15 +282,10 @@ impl Run<'_> {
                     self.weigh(place, Evidence::after(Check::Spellings, seen));
                 }
             }
-            (_, Ok(Reply::RareSpellings(used))) => {
-                for (&place, used) in places.iter().zip(used) {
-                    if used.is_empty() {
-                        self.check_after(place, Check::RareSpellings);
-                    } else {
-                        self.rare.insert(place, used);
-                        self.check_from(place, Check::Earlier);
-                    }
-                }
+            (_, Ok(Reply::Names(UsedSpellings { each, gap }))) => {
+                self.rare_gap = gap.filter(|_| !self.is_signed()).or(self.rare_gap.take());
+                self.rare.extend(places.iter().copied().zip(each).filter(|it| !it.1.is_empty()));
+                places.iter().for_each(|&place| self.check_after(place, Check::Names));
             }
             (_, Ok(Reply::Fates(sender, findings))) => {
                 self.learn(sender);
@@ -378,7 +371,7 @@ impl Run<'_> {
                 false => self.refuse(place, Error::TooOld),
             };
         }
-        match (doubt, gap) {
+        match (doubt, gap.or_else(|| self.rare_gap(place).cloned())) {
             (Some(Doubt::Apart), _) if through.is_none() => self.fail(place, Error::NoStatement),
             (_, Some(gap)) if is_below_floor => self.refuse(place, gap),
             (None, _) => self.check_after(place, Check::Fate),
@@ -413,8 +406,12 @@ impl Run<'_> {
     fn take_uses(&mut self, Asked { wait, places, others, height }: &Asked, uses: &[[bool; 2]]) {
         let (own, of_others) = uses.split_at(places.len());
         // The log shows a lasting order under another spelling, which may be only a claim.
-        let is_taken = |place: usize, [is_taken, is_alike]: [bool; 2]| {
-            is_taken && !(is_alike && self.payments[place].details.created.is_none())
+        let is_taken = |place: usize, [is_taken, is_alike]: [bool; 2]| match self.payments[place]
+            .details
+            .created
+        {
+            Some(_) => is_taken || is_alike,
+            None => is_taken && !is_alike,
         };
         let taken =
             others.iter().zip(of_others).filter(|(it, uses)| is_taken(it.1 as usize, **uses));

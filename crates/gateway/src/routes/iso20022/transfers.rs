@@ -223,7 +223,7 @@ impl App {
         for (it, _) in plan.iter().zip(known).filter(|(_, known)| known.is_none()) {
             references.extend(it.spellings.iter().chain([&it.reference]));
             references.extend(it.claim.iter().map(|claim| claim.reference));
-            references.extend(self.light().quoted(&it.text));
+            references.extend(self.light().names(&it.text).usual_in_log());
         }
         if references.is_empty() {
             return Ok(());

@@ -13,6 +13,7 @@ use keyturn_chain::{
     Verdict,
 };
 use keyturn_client::{HoldState, Light, Lookup, Paid, Record, ReferenceText};
+use keyturn_names::{Names, is_of_transaction};
 use keyturn_payments::judge;
 use serde_json::{Value, json};
 
@@ -338,8 +339,12 @@ fn require_same<T: PartialEq + Display>(name: &str, found: T, expected: T) -> Re
 
 fn require_reference(subject: &Subject, expected: &ReferenceText) -> Result<()> {
     let (found, text) = (name_of(subject)?.1, expected.as_str());
-    let mut former = expected.former().into_iter().chain(expected.in_columns());
-    if found != expected.reference() && !former.any(|it| it == found) {
+    let names = Names::of(expected, Names::ANY_NETWORK);
+    let is_named = match names.namesake() == Some(found) {
+        true => order_of(subject).is_ok_and(|it| is_of_transaction(&it, Names::ANY_NETWORK)),
+        false => names.all().contains(&found),
+    };
+    if !is_named {
         let cause = format_args!("the receipt has the reference {found}, not that of {text:?}");
         return Err(failure("invalid", cause));
     }

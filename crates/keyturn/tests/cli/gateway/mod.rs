@@ -12,6 +12,7 @@ mod holds;
 mod iso20022;
 mod joint;
 mod keys;
+mod names;
 mod requests;
 mod resends;
 mod running;

@@ -188,14 +188,14 @@ fn what_was_paid_under_an_old_spelling_on_version_6_is_not_paid_again_on_version
     sandbox.raise(&net, 7);
     resend(&sandbox, &running, 0, &paid[0]);
 
-    // A window after the raise, the list of plain payments is closed.
+    // A window after the raise, only long orders still count as plain ones.
     wait_blocks(&net, 0, 45);
     assert_eq!(statuses(&running, &by_txid().replace("TX-1", "TX-8")), "ACSC");
     resend(&sandbox, &running, 1, &paid[1]);
     drop(running);
     resend(&sandbox, &start(&sandbox, "BBBBFRPP", "test:1"), 2, &paid[2]);
 
-    // A new machine makes that list from a statement that goes on past its end.
+    // A new machine makes that list from the statement.
     sandbox.forget_anchors();
     let transfer = "transfer --from bank --to test:1 --amount 100 --reference aaaadeff/TX-3";
     assert_eq!(sandbox.ok(transfer)["id"], paid[3]);

@@ -116,11 +116,11 @@ fn a_holder_who_never_signed_a_payment_does_not_take_the_drafters_word_that_it_i
     sandbox.ok(&format!("{draft} other"));
     shell(&sandbox, "sed s/other/rent/ draft > again");
     sandbox.forget_anchors();
-    let paid = sandbox.fails("conflict", "payment sign again --from cy --out again");
+    let paid = sandbox.fails("exists", "payment sign again --from cy --out again");
     assert!(paid.contains("has used the reference"), "{paid}");
     shell(&sandbox, r#"sed 's/"threshold": 2/"threshold": 3/' draft > stricter"#);
     sandbox.fails("bad_input", "payment sign stricter --from cy --out stricter");
-    sandbox.fails("conflict", "payment sign first --from cy --out first");
+    sandbox.fails("exists", "payment sign first --from cy --out first");
     assert_eq!(sandbox.ok("payment sign draft --from cy --out draft")["checked"], true);
 }
 

@@ -65,9 +65,9 @@ fn draft_rent_again(sandbox: Sandbox, net: &Localnet) -> (Sandbox, Localnet) {
 fn a_paid_row_is_not_signed_with_nodes_or_without() {
     let (sandbox, _net) = with_rent_drafted_again();
     let sign = |options: &str| format!("payment sign draft --out signed --from {options}");
-    sandbox.fails("conflict", &sign("bank --offline"));
+    assert!(sandbox.fails("unchecked", &sign("bank --offline")).contains("has used the reference"));
     sandbox.fails("unchecked", &sign("cold --offline"));
-    sandbox.fails("conflict", &sign("cold"));
+    sandbox.fails("exists", &sign("cold"));
     edit_draft(&sandbox, |it| _ = it.as_object_mut().unwrap().remove("proof"));
     sandbox.fails("unchecked", &sign("bank --offline"));
     edit_draft(&sandbox, |it| it["format"] = json!(1));
@@ -119,7 +119,7 @@ fn no_false_proof_gets_a_paid_row_signed_offline() {
         }
     }
     edit_draft(&sandbox, |it| it["proof"] = json!(Encoded(honest)));
-    sandbox.fails("conflict", &sign("bank"));
+    assert!(sandbox.fails("unchecked", &sign("bank")).contains("has used the reference"));
     edit_draft(&sandbox, |it| it["payments"][0]["reference"] = json!("tax"));
     assert_eq!(sandbox.ok(&sign("bank"))["checked"], true);
 }

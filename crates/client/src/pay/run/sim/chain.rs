@@ -90,7 +90,8 @@ impl Chain {
     /// As [`Light::end_of_orders_before`](crate::Light::end_of_orders_before).
     pub fn end_of_orders_before(&self, version: ProtocolVersion) -> Option<Height> {
         let (_, start) = *self.starts.iter().find(|it| it.0 >= version)?;
-        let end = if start == Height::GENESIS { start } else { start + WINDOW };
+        let end =
+            if start == Height::GENESIS { start } else { start + Order::LONG_WINDOWS * WINDOW };
         Some(end).filter(|&it| it <= self.height())
     }
 

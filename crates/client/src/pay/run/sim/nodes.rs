@@ -1,15 +1,17 @@
 //! What a shell could tell a run. Each answer is as old as its question allows.
 
+use std::collections::HashSet;
+
 use keyturn_api::ErrorCode;
-use keyturn_chain::{Amount, Height, Order, Reference, Transfer};
+use keyturn_chain::{Height, Order, Reference, Transfer};
 use keyturn_ledger::{Admissibility, Refusal};
 use rand::RngExt;
 
-use super::bills::bill_of;
 use super::chain::WINDOW;
 use super::{Call, World};
 use crate::fate::{Findings, Proof};
-use crate::pay::run::{Coverage, Ending, Payers, Question, Reply};
+use crate::past::UsedSpellings;
+use crate::pay::run::{Coverage, Ending, Goal, Payers, Question, Reply};
 use crate::record::Sent;
 use crate::{Absence, Dating, Error, Record, Result};
 
@@ -72,17 +74,20 @@ impl World {
                 };
                 Reply::Entries(self.logged(&others, end.unwrap_or(call.asked)))
             }
-            Question::RareSpellings(places) => {
+            Question::Names(places) => {
+                let orders = self.chain.orders.iter().filter(|it| it.1.height <= call.asked);
+                let all = HashSet::<_>::from_iter(orders.map(|it| it.0.reference));
                 let used = |place: usize| {
-                    let payment = &call.payments[place];
-                    let has_amount = |order: &Order| bill_of(order).map(Amount) == payment.amount();
-                    let orders = self.chain.orders.iter().filter(|it| it.1.height <= call.asked);
-                    let orders = Vec::from_iter(orders.map(|it| &it.0).filter(|it| has_amount(it)));
-                    let text = payment.name.any_text().filter(|_| !orders.is_empty());
-                    let all = text.into_iter().flat_map(|it| it.rare_spellings());
-                    all.filter(|&it| orders.iter().any(|order| order.reference == it)).collect()
+                    let names = call.payments[place].name.names(self.chain.genesis.version);
+                    names.rare().filter(|it| !is_pruned && all.contains(it)).collect()
                 };
-                Reply::RareSpellings(places.into_iter().map(used).collect())
+                // A signed order's signer has searched.
+                let gap = is_pruned.then(|| said(ErrorCode::Pruned));
+                if let Some(gap) = gap.clone().filter(|_| matches!(call.goal, Goal::Submit { .. }))
+                {
+                    return Err(gap);
+                }
+                Reply::Names(UsedSpellings { each: places.into_iter().map(used).collect(), gap })
             }
             Question::Fates { sought, wanted, proof, is_new } => {
                 let sender = match is_new {
