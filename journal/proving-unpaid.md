@@ -12,6 +12,6 @@
 The gateway reads its lasting account's new entries every two seconds, and keeps eight bytes of each reference's hash in sorted runs, which merge as they double. They have the checked pages of the list of earlier orders.
 The manifest names a height and the account's running hash there, and a look-up's statement must go on from that hash. A hit, damage or a missing index all mean "read the whole statement", so none can make a paid reference look unpaid.
 
-**Costs.** By calculation 43 million orders take 350 MB, and a look-up reads at most 17 pages of each run. A node serves each entry once more. A dated account has no index, since `created` bounds its search.
+**Costs.** By calculation 43 million orders take 350 MB, and a look-up reads at most 17 pages of each run. A node serves each entry once more. A dated account has no index, since `created` bounds its search. ([It now has one.](silence-is-no-proof.md))
 
 **Not done.** No run had 43 million orders. A copy on a new machine must read the whole statement once, from a node that still has it. The command line uses the index only on a gateway's machine.

@@ -5,8 +5,8 @@ from datetime import UTC, datetime
 
 import pytest
 
-from keyturn import Wallet
-from local_network import LocalNetwork, without_index
+from keyturn import NodeError, Wallet
+from local_network import Gone, LocalNetwork, without_index
 
 WINDOW = 40
 
@@ -41,3 +41,63 @@ def test_another_payment_under_a_holds_reference_does_not_end_it(network, client
         assert own.decline_hold(shop, held.order.id).state == "declined"
         assert own.accept_hold(shop, held.order.id).state == "declined"
     assert client.hold_state(held.order.id).state == "declined"
+
+
+def refusal_of(call, *arguments, **options) -> str:
+    with pytest.raises(NodeError) as raised:
+        call(*arguments, **options)
+    return raised.value.code
+
+
+def test_a_client_finds_what_concerns_any_of_its_wallets_and_calls_nothing_else_absent(
+    network, client, shop
+):
+    first, *others = (wallet_of(network, index) for index in range(10, 27))
+    paid = client.pay(first, shop, 1, "paid").order.id
+    held, ended = (client.hold(first, shop, 1, it, seconds=600).order.id for it in "AB")
+    with network.client() as stranger:
+        for wallet in others:
+            client.speak_for(wallet)
+            stranger.speak_for(wallet)
+        assert refusal_of(stranger.receipt, paid) == "not_permitted"
+        assert refusal_of(stranger.hold_state, held) == "not_permitted"
+        stranger.decline_hold(wallet_of(network, 1), ended)
+    assert client.receipt(paid).settled
+    assert [client.hold_state(it).state for it in (held, ended)] == ["held", "declined"]
+
+
+def test_a_token_that_a_restart_has_ended_is_renewed_though_another_is_new(network, client, shop):
+    first, second = wallet_of(network, 30), wallet_of(network, 31)
+    client.speak_for(second)
+    paid = client.pay(first, shop, 1, "paid").order.id
+    assert client.receipt(paid).settled
+    network.localnet("down")
+    network.localnet("up")
+    client.account(second.account)
+    assert client.receipt(paid).settled
+
+
+def test_a_dated_account_goes_past_the_edge_of_pruning_only_if_its_user_says_so(
+    network, client, dated, shop
+):
+    def pay(through, reference):
+        return through.pay(dated, shop, 5, reference, created=datetime.now(UTC))
+
+    class Edge(Gone):
+        """It lists the orders of blocks for which it has no page."""
+
+        def handle_request(self, request):
+            is_list = request.url.path.endswith("/sent")
+            return super(Gone if is_list else Edge, self).handle_request(request)
+
+    kept = pay(client, "A").height + 1
+    wait_blocks(client, WINDOW + 5)
+    with network.client(remember=False, transport=Edge(kept)) as other:
+        assert refusal_of(pay, other, "A") == "pruned"
+    pay(client, "B")
+    wait_blocks(client, WINDOW + 5)
+    with network.client(
+        remember=False, transport=Edge(kept), allow_pruned_references=True
+    ) as other:
+        assert refusal_of(pay, other, "B") == "reused"
+        assert pay(other, "C").settled

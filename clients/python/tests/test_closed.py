@@ -41,7 +41,7 @@ def test_a_wallet_pays_once_and_reads_only_what_concerns_it(network, client):
 
     with network.client() as own:
         own.speak_for(other)
-        assert refusal_of(lambda: own.receipt(paid.order.id)) == "not_found"
+        assert refusal_of(lambda: own.receipt(paid.order.id)) == "not_permitted"
         own.speak_for(receiver)
         assert own.receipt(paid.order.id).settled
         cursor = own.cursor(receiver.account)

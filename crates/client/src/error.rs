@@ -1,7 +1,7 @@
 //! Why a request failed.
 
 use itertools::Itertools;
-use keyturn_api::{ApiError, ErrorCode};
+use keyturn_api::{ApiError, ErrorCode, OR_ANOTHERS};
 use keyturn_chain::{AccountId, Checkpoint, Distrust, Height, Reference, Rejection, format_time};
 use keyturn_crypto::ProtocolVersion;
 use keyturn_files::FileError;
@@ -28,6 +28,9 @@ pub enum Error {
     /// The node's own word, which proves nothing.
     #[error("{node} answered: {error}")]
     Api { node: String, error: ApiError },
+    /// Every node has said that it has pruned what is wanted. This is the answer of one.
+    #[error("{node} answered: {error}")]
+    Gone { node: String, error: ApiError },
     #[error("{node} gave a wrong answer: {cause}")]
     BadAnswer { node: String, cause: String },
     /// One node gave a wrong answer or a refusal, and another, which may be honest, could not answer
@@ -177,7 +180,7 @@ impl Error {
     /// The code of the node's answer, if the node answered.
     pub fn api_code(&self) -> Option<ErrorCode> {
         match self {
-            Self::Api { error, .. } => Some(error.code),
+            Self::Api { error, .. } | Self::Gone { error, .. } => Some(error.code),
             Self::PassInTheClear(_) => Some(ErrorCode::NotPermitted),
             Self::Mixed { transient, is_lone: true, .. } => transient.api_code(),
             Self::Mixed { wrong, .. } => wrong.api_code(),
@@ -195,7 +198,7 @@ impl Error {
     pub fn is_unproved(&self) -> bool {
         matches!(self, Self::Unreachable { .. } | Self::Unauthorized { .. } | Self::Api { .. })
             || matches!(self, Self::BadAnswer { .. } | Self::Mixed { .. } | Self::Stale { .. })
-            || matches!(self, Self::PassInTheClear(_))
+            || matches!(self, Self::PassInTheClear(_) | Self::Gone { .. })
     }
 
     /// Whether a payment that was refused with it is proved never to take effect as it was signed.
@@ -209,7 +212,13 @@ impl Error {
         self.api_code() == Some(ErrorCode::NotPermitted)
     }
 
-    /// Whether no node that was asked has the old blocks.
+    /// Whether every node has pruned what is wanted. Only then may anything be skipped for good.
+    pub fn is_gone(&self) -> bool {
+        matches!(self, Self::Gone { .. })
+    }
+
+    /// Whether some nodes have pruned what is wanted, and no other has given it. One that has not answered may
+    /// still have it.
     pub fn is_pruned(&self) -> bool {
         self.api_code() == Some(ErrorCode::Pruned)
             || matches!(self, Self::NoStatement | Self::NoReceipt(_) | Self::Unindexed { .. })
@@ -290,6 +299,40 @@ impl Error {
         }
     }
 
+    /// As [`Self::of_all`], where `errors` has the failure of every node.
+    pub(crate) fn of_every_node(errors: Vec<Self>) -> Self {
+        let is_gone = errors.iter().all(|it| it.is_pruned() && !matches!(it, Self::Mixed { .. }));
+        match Self::of_all(errors) {
+            Self::Api { node, error } if is_gone => Self::Gone { node, error },
+            error => error,
+        }
+    }
+
+    /// For a caller that is shown only what concerns it. Its "not found" may be another's transfer, and a
+    /// program might pay again on that word.
+    pub(crate) fn if_absent_hidden(mut self) -> Self {
+        if let Self::Mixed { wrong, transient, is_lone } = self {
+            return Self::Mixed { wrong: wrong.if_absent_hidden().into(), transient, is_lone };
+        }
+        if let Self::Api { error, .. } = &mut self
+            && error.code == ErrorCode::NotFound
+        {
+            error.code = ErrorCode::NotPermitted;
+        }
+        self
+    }
+
+    /// Whether a node has said that it lacks something or does not show it to the caller.
+    pub(crate) fn may_be_anothers(&self) -> bool {
+        match self {
+            Self::Mixed { wrong, .. } => wrong.may_be_anothers(),
+            Self::Api { error, .. } => {
+                error.code == ErrorCode::NotFound && error.message.contains(OR_ANOTHERS)
+            }
+            _ => false,
+        }
+    }
+
     /// Of several nodes' failures, the user sees the one that says most.
     pub(crate) fn gravity(&self) -> u8 {
         match self {
@@ -298,7 +341,7 @@ impl Error {
             Self::Unauthorized { .. } | Self::PassInTheClear(_) => 2,
             Self::Api { error, .. } if error.code.status() >= 500 => 2,
             Self::Api { error, .. } if error.code == ErrorCode::NotFound => 3,
-            Self::Api { .. } | Self::Reused { .. } | Self::Stale { .. } => 4,
+            Self::Api { .. } | Self::Gone { .. } | Self::Reused { .. } | Self::Stale { .. } => 4,
             Self::SinceAboveTip { .. } | Self::File(_) | Self::MissingKey(_) => 4,
             Self::Expired { .. } | Self::OldVersion(_) | Self::OtherCursor => 4,
             Self::Voided | Self::NotYet { .. } | Self::Repeats | Self::Withdrawn => 4,
@@ -332,6 +375,7 @@ impl Error {
             Self::OldVersion(_) => "old_version",
             Self::TooOld => "too_old",
             Self::NoStatement | Self::NoReceipt(_) | Self::Unindexed { .. } => "pruned",
+            Self::Gone { .. } => "pruned",
             Self::Misspelt { .. } => "bad_input",
             Self::Claimed => "undecided",
             Self::Unreachable { .. } | Self::LoneDenial { .. } => "unreachable",
@@ -405,6 +449,19 @@ mod tests {
             assert!(!Error::of_all([lone.clone(), lone.if_absent_behind()]).is_absent());
             assert_eq!(said_by(2).api_code(), Some(*code));
         }
+    }
+
+    #[test]
+    fn nothing_is_gone_unless_every_node_says_so() {
+        let node = Node::new("http://127.0.0.1:1").unwrap();
+        let pruned = node.lacks(ErrorCode::Pruned, "old");
+        let refusal = node.lacks(ErrorCode::NotPermitted, "closed");
+        for other in [node.unreachable("down"), node.bad_answer("a lie"), refusal] {
+            let error = Error::of_every_node(vec![pruned.clone(), pruned.clone(), other]);
+            assert!(error.is_pruned() && !error.is_gone(), "{error}");
+        }
+        let error = Error::of_every_node(vec![pruned.clone(), pruned]);
+        assert!(error.is_pruned() && error.is_gone() && error.code() == "pruned", "{error}");
     }
 
     #[test]

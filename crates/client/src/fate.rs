@@ -4,12 +4,13 @@
 //! [`Absence`], and each payment has its own or none (journal/one-fate-for-a-payment.md).
 
 use std::collections::HashSet;
+use std::ops::RangeInclusive;
 
 use futures_util::future::join_all;
 use keyturn_chain::{Entry, Height, LogProof, Reference};
 
 use crate::log::Sender;
-use crate::past::{Bookmark, Wanted};
+use crate::past::{Bookmark, Hits, Side, Wanted};
 use crate::record::Sent;
 use crate::{Error, Light, Paid, Record, Result};
 
@@ -36,16 +37,26 @@ pub enum Fate {
     Hidden(Error),
 }
 
-/// The proof that one payment had no outcome up to some height. Only a search makes one.
+/// The proof that one payment had no outcome in a range of heights, all of which were searched. Only a search
+/// makes one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Absence {
+    from: Height,
     through: Height,
 }
 
 impl Absence {
     #[cfg(test)]
     pub(crate) fn up_to(through: Height) -> Self {
-        Self { through }
+        Self::over(Height::GENESIS..=through)
+    }
+
+    pub(crate) fn over(heights: RangeInclusive<Height>) -> Self {
+        Self { from: *heights.start(), through: *heights.end() }
+    }
+
+    pub fn from(self) -> Height {
+        self.from
     }
 
     pub fn through(self) -> Height {
@@ -124,6 +135,8 @@ pub(crate) struct Inquiry<'a> {
     wanted: &'a Wanted,
     /// The payments that may have an order which is not found yet, in order of place.
     open: Vec<Sought>,
+    /// The first height that it speaks for.
+    since: Height,
     /// Where the statement is read from, and the running hash before that if it is known.
     start: (Height, Option<Bookmark>),
     found: Vec<Sent>,
@@ -149,12 +162,14 @@ impl<'a> Inquiry<'a> {
         open: Vec<Sought>,
     ) -> Self {
         let (found, used, decided) = Default::default();
-        Self { light, sender, wanted, open, start: (sender.log_since, None), found, used, decided }
+        let since = sender.log_since;
+        Self { light, sender, wanted, open, since, start: (since, None), found, used, decided }
     }
 
     /// Leaves out the statement below `since`, and up to a mark before which the references are `unused`.
     pub fn starting(mut self, since: Height, unused: Option<Bookmark>) -> Self {
         let (since, sender) = (since.max(self.sender.log_since), self.sender);
+        self.since = since;
         self.start = match unused {
             Some(mark) if mark.hash == sender.account.posting.entries_hash => {
                 (sender.height.next(), None)
@@ -196,7 +211,8 @@ impl<'a> Inquiry<'a> {
             self.ask_for_receipts().await?;
         }
         absent.retain(|place| self.sought(*place).is_none() && !self.used.contains(place));
-        let absent = absent.into_iter().map(|place| (place, Absence { through: sender.height }));
+        let absence = Absence::over(self.since..=sender.height);
+        let absent = absent.into_iter().map(|place| (place, absence));
         self.found.sort_by_key(|sent| (sent.record.height, sent.record.id));
         self.found.dedup();
         Ok(Findings { found: self.found, absent: absent.collect(), gap })
@@ -220,7 +236,13 @@ impl<'a> Inquiry<'a> {
                 self.found.push(sent);
                 self.used.insert(place);
                 // An order under a former spelling must not hide one under the reference itself.
-                if sought.reference == sent.reference && sought.dating != Dating::Any {
+                // Nor must a rejected one hide a dated payment that has settled later under another spelling.
+                let is_final = match sought.dating {
+                    Dating::Lasting => true,
+                    Dating::At(_) => !sent.record.outcome.is_rejected(),
+                    Dating::Any => false,
+                };
+                if sought.reference == sent.reference && is_final {
                     self.decided.insert(place);
                 }
             }
@@ -249,7 +271,15 @@ impl<'a> Inquiry<'a> {
             |it: &Sought| if let Dating::At(time) = it.dating { Some(time) } else { None };
         let times = Option::<Vec<_>>::from_iter(self.open.iter().map(created)).unwrap_or_default();
         let (mut known, mut to) = (mark.map(|it| it.hash), sender.height);
-        if let Some(&oldest) = times.iter().min().filter(|_| from <= to) {
+        if from > to || self.open.is_empty() {
+            self.open.clear();
+            return Ok(());
+        }
+        let hits =
+            light.heights_of(sender.id(), Side::Ordered, self.wanted.references(), None).await;
+        let is_indexed =
+            hits.as_ref().is_some_and(|it| it.span.from <= from && it.heights.is_empty());
+        if let Some(&oldest) = times.iter().min().filter(|_| !is_indexed) {
             let first = light.first_height_for(oldest, to).await?;
             if first > from {
                 (from, known) = (first, None);
@@ -257,7 +287,22 @@ impl<'a> Inquiry<'a> {
         }
         let latest = times.into_iter().max();
         while from <= to && !self.open.is_empty() {
-            let page = light.statement_page_after(known, sender.id(), from, to).await?;
+            let mut last = to;
+            if let Some(Hits { span, heights }) = &hits {
+                if from < span.from {
+                    last = to.min(span.from.back(1));
+                } else if let Some(&hit) = heights.get(heights.partition_point(|it| *it < from)) {
+                    (from, last, known) = (hit, hit, None);
+                } else if span.mark.hash == sender.account.posting.entries_hash {
+                    break;
+                } else if from <= span.mark.through.next() {
+                    (from, known) = (span.mark.through.next(), Some(span.mark.hash));
+                }
+                if from > to {
+                    break;
+                }
+            }
+            let page = light.statement_page_after(known, sender.id(), from, last).await?;
             if known.is_some_and(|hash| hash != page.opening_hash) {
                 return Err(Error::OtherCursor);
             }

@@ -51,6 +51,7 @@ pub use pay::{
     Attempts, Counts, Form, Letter, Name, OnResult, Paid, PayOptions, Payment, Teller, Together,
 };
 pub use payer::Payer;
+pub use received::Received;
 pub use record::Record;
 pub use submit::{Answer, Client, Pending, Stages, Statistics};
 pub use wallet::{AccountFile, RESTART, Wallet, require_unreplaced};

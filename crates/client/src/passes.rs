@@ -224,6 +224,11 @@ impl Passes {
         self.0.is_closed.load(Relaxed)
     }
 
+    /// The accounts whose tokens do not fit in a request about anything, newest first.
+    pub(crate) fn left_out(&self) -> Vec<AccountId> {
+        self.0.all.read().iter().rev().skip(MAX_TOKENS).filter_map(|it| it.account).collect()
+    }
+
     /// Whose tokens go with a request about these accounts, or with none about anything.
     pub(crate) fn for_request(&self, about: &[AccountId], may_guess: bool) -> Vec<Passholder> {
         let all = self.0.all.read();

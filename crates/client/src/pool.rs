@@ -139,7 +139,7 @@ impl Pool {
                 && failures.values().any(Error::is_worth_asking_again);
             tokio::select! {
                 answer = asked.next() => match answer {
-                    None => return Err(Error::of_all(failures.into_values())),
+                    None => return Err(Error::of_every_node(failures.into_values().collect())),
                     Some((_, Ok(value))) => return Ok(value),
                     Some((_, Err(error))) if error.is_final() => return Err(error),
                     Some((node, Err(error))) => {

@@ -377,10 +377,6 @@ fn explain(light: &Light, error: anyhow::Error) -> anyhow::Error {
              and give a checkpoint that you trust",
             anchor.display()
         ),
-        // A script may take "not found" to mean that it must pay again.
-        ("not_found", _) if format!("{error:#}").contains(keyturn_api::OR_ANOTHERS) => {
-            return failure("not_permitted", format_args!("{error:#}"));
-        }
         ("not_permitted", _) => "--as names whose pass is used".to_owned(),
         _ => return error,
     };

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from . import forks
+from .bodies import Body
 from .checked_map import CheckedMap
 from .clearing import Hold
 from .details import Details
@@ -106,9 +107,17 @@ class UsedNames:
     def _go_past_pruned(
         self, queries: Queries, account: Account, mark: tuple[int, bytes | None]
     ) -> None:
-        """A page needs the hash before it, so this takes the first kept block with an order whole."""
-        first = mark[0] + 1
-        start, all_agree = _first_to_read(queries, account, first)
+        """A page needs the hash before it, so this takes the first kept block with an order whole.
+
+        A closed network shows an account no block, so there the hole reaches to the first page.
+        """
+        first, body = mark[0] + 1, None
+        start, all_agree = _first_to_read(queries, account, first, by_orders=True)
+        if start <= account.height and (body := _whole_block(queries, start)) is None:
+            # A receipt would show an order, but not that its block has no other.
+            start, all_agree = _first_to_read(queries, account, first, by_orders=False)
+            if start == first:
+                raise NodeError("pruned", "no node goes on from the index of this dated account")
         if start > first and _may_have_ordered(queries, account, first, start - 1):
             if not (self._allows_pruned and all_agree) or account.id in self._built:
                 raise NodeError(
@@ -121,7 +130,9 @@ class UsedNames:
         if start > account.height:
             self._add(account, mark, (), (account.height, account.entries_hash))
             return
-        body = queries.ask(lambda reader: reader.body(start))
+        if body is None:
+            self._add(account, mark, (), (start - 1, None))
+            return
         orders = ((it.transfer.order, it.outcome) for it in body.transfers)
         uses = [
             (order.reference, order.details, outcome)
@@ -172,8 +183,19 @@ def _mark(db: CheckedMap, account: Account) -> tuple[int, bytes | None]:
     return int.from_bytes(mark[:8]), mark[8:] or None
 
 
-def _first_to_read(queries: Queries, account: Account, first: int) -> tuple[int, bool]:
-    """By the nodes' word, the first height from `first` on that has an order or begins a page.
+def _whole_block(queries: Queries, height: int) -> Body | None:
+    try:
+        return queries.ask(lambda reader: reader.body(height))
+    except NodeError as error:
+        if error.code != "not_permitted" or not queries.trust.is_closed:
+            raise
+    return None
+
+
+def _first_to_read(
+    queries: Queries, account: Account, first: int, by_orders: bool
+) -> tuple[int, bool]:
+    """By the nodes' word, the first height from `first` on that begins a page, or has an order.
 
     It also says whether every node has answered, since a hole would outlast its silence.
     """
@@ -197,7 +219,7 @@ def _first_to_read(queries: Queries, account: Account, first: int) -> tuple[int,
             return said_first_order(reader, account.id, first, account.height)
         return account.height + 1
 
-    start = min(ask_each(first_order), default=account.height + 1)
+    start = min(ask_each(first_order) if by_orders else (), default=account.height + 1)
     # An archive serves pages, and lists no orders.
     start = first + bisect_left(range(first, start), True, key=is_kept)
     return start, heard == {queries.nodes.count}

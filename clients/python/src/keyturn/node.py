@@ -14,7 +14,7 @@ import httpx
 from .deadline import Deadline
 from .encoding import decode, from_hex
 from .errors import Invalid, NodeError, require
-from .passes import TOKEN_HEADER, Passes, account_in
+from .passes import TOKEN_HEADER, About, Passes, account_in
 
 T = TypeVar("T")
 
@@ -23,6 +23,8 @@ MAX_ANSWER_BYTES = 512 << 20
 # A node that is sending gets a second more for each of these, so that a slow link can finish.
 SLOWEST_BYTES_PER_S = 256 << 10
 LAG_PAUSES_S = (0.05, 0.2, 0)
+
+_OR_ANOTHERS = ", or it does not concern the caller"
 
 # A proxy's own refusals, which come with a page and no JSON. Any other page may be gone soon.
 _PROXY_CODES = {401: "unauthorized", 403: "unauthorized", 407: "unauthorized", 413: "too_large"}
@@ -43,6 +45,11 @@ def refusal(answer: object) -> NodeError:
     error = field(answer, "error", dict)
     code, message = field(error, "code", str)[:40], field(error, "message", str)[:400]
     return NodeError(_printable(code), _printable(message))
+
+
+def may_be_anothers(error: NodeError) -> bool:
+    """Whether a node of a closed network lacks something or does not show it to the caller."""
+    return error.code == "not_found" and _OR_ANOTHERS in error.args[1]
 
 
 def _printable(text: str) -> str:
@@ -133,6 +140,13 @@ class Node:
 
     def get(self, path: str) -> dict[str, Any]:
         answer = self.request("GET", path)
+        if "error" in answer and may_be_anothers(refusal(answer)):
+            for others in self.passes.left_out():
+                self.note_claim()
+                response, data = self._exchange("GET", path, None, about=others)
+                answer = _json(response.status_code, data)
+                if "error" not in answer or not may_be_anothers(refusal(answer)):
+                    break
         if "error" in answer:
             raise refusal(answer)
         return answer
@@ -194,9 +208,9 @@ class Node:
         return answer
 
     def _exchange(
-        self, method: str, path: str, body: object, accept: str = "*/*"
+        self, method: str, path: str, body: object, accept: str = "*/*", about: About = None
     ) -> tuple[httpx.Response, bytearray]:
-        url, about = self.address.url, account_in(path)
+        url, about = self.address.url, about or account_in(path)
         tokens = self.passes.at_hand(url, about, self._token_for)
         response, data = self._transmit(method, path, body, accept, tokens)
         if _asks_for_token(response) and (tokens := self.passes.renew(url, about, self._token_for)):

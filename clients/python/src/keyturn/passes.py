@@ -27,6 +27,9 @@ _ACCOUNT_ROUTES = "/v1/accounts/"
 Exchange = Callable[[bytes], tuple[str, int]]
 """Gives one node's token for a signed pass, and for how many seconds that lasts."""
 
+About = bytes | tuple[bytes, ...] | None
+"""The account that a request is about, or some wallets of which it may concern any. `None` is any at all."""
+
 
 @dataclass(frozen=True)
 class _Pass:
@@ -86,10 +89,16 @@ class Passes:
             problem = "is no reader's directory, and no file from `keyturn pass new`"
             raise KeyFileError(f"{path} {problem}") from None
 
-    def knows(self, account: bytes) -> bool:
+    def knows(self, account: bytes | None) -> bool:
         return account in self._holders
 
-    def at_hand(self, url: str, about: bytes | None, exchange: Exchange) -> list[str]:
+    def left_out(self) -> list[tuple[bytes, ...]]:
+        """The wallets whose tokens do not fit in a request about anything, in groups that do."""
+        newest = self._chosen(None)
+        others = [it for it in reversed([*self._holders]) if it is not None and it not in newest]
+        return [tuple(others[at : at + _MAX_TOKENS]) for at in range(0, len(others), _MAX_TOKENS)]
+
+    def at_hand(self, url: str, about: About, exchange: Exchange) -> list[str]:
         """Those for a request about an account, or any. There are none until the node has asked."""
         holders = self._chosen(about)
         if not any((url, account) in self._tokens for account in holders):
@@ -105,7 +114,7 @@ class Passes:
             tokens.append(token)
         return [token for token in tokens if token]
 
-    def renew(self, url: str, about: bytes | None, exchange: Exchange) -> list[str]:
+    def renew(self, url: str, about: About, exchange: Exchange) -> list[str]:
         """New ones, since the node has asked for them. It is empty if nobody has a pass to give."""
         tokens, failures = [], []
         for account, holder in self._chosen(about).items():
@@ -113,15 +122,20 @@ class Passes:
                 tokens.append(self._fetch(url, account, holder, exchange))
             except NodeError as error:
                 failures.append(error)
+                if not error.retryable:
+                    # An ended token would have the node refuse the others' too.
+                    self._tokens[url, account] = "", time.monotonic() + _PASS_S / 60
         if failures and (not tokens or failures[0].retryable):
             raise failures[0]
         return tokens
 
-    def _chosen(self, about: bytes | None) -> dict[bytes | None, _Holder]:
+    def _chosen(self, about: About) -> dict[bytes | None, _Holder]:
         holders = dict(self._holders)
         if about is None:
             newest = sorted(holders.items(), key=lambda it: it[0] is None)
             return dict(newest[-_MAX_TOKENS:])
+        if isinstance(about, tuple):
+            return {account: holders[account] for account in about}
         chosen = {account: it for account, it in holders.items() if account in (None, about)}
         # It may be a joint account, of which the last wallet is a holder.
         return chosen or ({about: list(holders.values())[-1]} if holders else {})

@@ -9,7 +9,7 @@ from .assets import Asset
 from .blocks import Evidence, Header
 from .deadline import Deadline
 from .errors import NodeError, require
-from .node import Node
+from .node import Node, may_be_anothers
 from .nodes import Nodes
 from .proof_writer import ProofWriter
 from .proofs import ProofFile
@@ -116,7 +116,14 @@ class Queries:
         return tip
 
     def receipt(self, transfer: bytes, deadline: Deadline | None = None) -> VerifiedReceipt:
-        return self.ask(lambda reader: reader.receipt(transfer), deadline)
+        try:
+            return self.ask(lambda reader: reader.receipt(transfer), deadline)
+        except NodeError as error:
+            is_party = self.trust.is_closed and not self.nodes.passes.knows(None)
+            if not may_be_anothers(error) and not (is_party and error.code == "not_found"):
+                raise
+            # A program might pay again on "not found".
+            raise NodeError("not_permitted", error.args[1]) from None
 
     def proof(self, transfer: bytes) -> ProofFile:
         return self.receipt(transfer).proof

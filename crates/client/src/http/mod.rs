@@ -11,7 +11,7 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use keyturn_api::frames::FrameReader;
 use keyturn_api::limits::MAX_FRAME_BYTES;
-use keyturn_api::{BINARY, ErrorBody, ErrorCode, TOKEN_HEADER};
+use keyturn_api::{BINARY, ErrorBody, ErrorCode, MAX_TOKENS, TOKEN_HEADER};
 use keyturn_chain::{AccountId, decode};
 use keyturn_crypto::Hash;
 use parking_lot::Mutex;
@@ -179,16 +179,37 @@ impl Node {
         fill: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Response> {
         let about = Vec::from_iter(account_in(path));
-        let tokens = self.tokens_at_hand(&about, false).await;
-        let response = self.exchange(method.clone(), path, &fill, &tokens).await?;
+        let mut answer = self.send_as(&about, method.clone(), path, &fill).await;
+        let is_hidden = |answer: &Result<_>| answer.as_ref().is_err_and(Error::may_be_anothers);
+        if about.is_empty() && is_hidden(&answer) {
+            for others in self.0.tokens.passes.left_out().chunks(MAX_TOKENS) {
+                answer = Box::pin(self.send_as(others, method.clone(), path, &fill)).await;
+                if !is_hidden(&answer) {
+                    break;
+                }
+            }
+        }
+        answer
+    }
+
+    /// With the tokens for a request `about` these accounts.
+    async fn send_as(
+        &self,
+        about: &[AccountId],
+        method: Method,
+        path: &str,
+        fill: &impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Response> {
+        let tokens = self.tokens_at_hand(about, false).await;
+        let response = self.exchange(method.clone(), path, fill, &tokens).await?;
         let lacks_token = response.status() == StatusCode::UNAUTHORIZED;
         match self.accepted(method.clone(), response).await {
             Err(refusal) if lacks_token && refusal.api_code() == Some(ErrorCode::NotPermitted) => {
-                let tokens = self.new_tokens(&about, &tokens).await?;
+                let tokens = self.new_tokens(about, &tokens).await?;
                 if tokens.is_empty() {
                     return Err(refusal);
                 }
-                let response = self.exchange(method.clone(), path, &fill, &tokens).await?;
+                let response = self.exchange(method.clone(), path, fill, &tokens).await?;
                 self.accepted(method, response).await
             }
             answer => answer,

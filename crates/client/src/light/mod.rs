@@ -1,6 +1,7 @@
 //! The light client: it asks any node, and believes only what it can verify.
 
 mod acknowledged;
+mod backwards;
 mod catch_up;
 mod clearing;
 mod commits;
@@ -36,6 +37,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Mutex as Turn, watch};
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::backwards::Backwards;
 use self::catch_up::CatchUp;
 pub use self::clearing::HoldState;
 pub use self::commits::Commits;
@@ -219,6 +221,11 @@ impl Light {
     /// Whether the newest committee that it knows is closed.
     pub fn is_closed(&self) -> bool {
         self.0.trust.read().schedule().newest().access().is_closed
+    }
+
+    /// Whether nodes show it all accounts and whole blocks: the network is open, or it is a validator or a reader.
+    pub(crate) fn sees_everything(&self) -> bool {
+        !self.is_closed() || self.passes().has(None)
     }
 
     /// Whom it speaks for in a closed network.

@@ -10,13 +10,17 @@ use super::Light;
 use crate::{Node, Record, Result};
 
 impl Light {
-    /// The receipt of the transfer `id`. "Not found" is only the nodes' word.
+    /// The receipt of the transfer `id`. "Not found" is only the nodes' word. A closed network gives it for
+    /// another's transfer too, so there an account gets "not permitted".
     pub async fn receipt(&self, id: TransferId) -> Result<Receipt> {
         let read = self.read(async |node| self.receipt_from(&node, id).await).await;
         if read.as_ref().is_err_and(|error| error.api_code() == Some(ErrorCode::NotFound)) {
             self.require_network().await?;
         }
-        read
+        read.map_err(|error| match self.sees_everything() && !error.may_be_anothers() {
+            true => error,
+            false => error.if_absent_hidden(),
+        })
     }
 
     /// The receipt of a transfer that is known to be committed.

@@ -9,7 +9,7 @@ use keyturn_crypto::Hash;
 use tokio::time::Instant;
 
 use super::{Cursor, Light, Notice};
-use crate::{Error, Node, Result};
+use crate::{Node, Result};
 
 /// Each round trip of a search narrows its range to one of this many parts.
 const SEARCH_PARTS: u64 = 16;
@@ -103,10 +103,7 @@ impl Light {
                 return Ok(false);
             }
             match self.statement_page(pruned.account, from, from).await {
-                // A node that is down may still have it.
-                Err(error) if error.is_pruned() && !matches!(error, Error::Mixed { .. }) => {
-                    Ok(false)
-                }
+                Err(error) if error.is_gone() => Ok(false),
                 page => page.map(|_| true),
             }
         };

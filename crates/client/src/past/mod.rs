@@ -25,7 +25,7 @@ pub use self::earlier::EarlierOrders;
 pub(crate) use self::earlier::Sieve;
 pub use self::offline::{History, ProvedState};
 pub use self::used::UsedNames;
-pub(crate) use self::used::{Bookmark, Currency, OpenNames, UsedSpellings, is_received};
+pub(crate) use self::used::{Bookmark, Currency, Hits, OpenNames, Side, UsedSpellings};
 use crate::log::Sender;
 use crate::record::{Record, Sent};
 use crate::{Error, Light, Notice, Result};

@@ -174,7 +174,7 @@ fn with_places(found: Vec<Sent>, wanted: &Wanted) -> Vec<(usize, Sent)> {
 
 /// Names the payment that cannot be told from a rival, if `error` says that its receipt is pruned.
 fn used_by_long_order(mut error: Error, place: usize, sent: &Sent) -> Error {
-    if let Error::Api { error: said, .. } = &mut error
+    if let Error::Api { error: said, .. } | Error::Gone { error: said, .. } = &mut error
         && said.code == ErrorCode::Pruned
     {
         said.message += &format!(

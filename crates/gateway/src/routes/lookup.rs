@@ -5,8 +5,8 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use keyturn_api::{BINARY, OutcomeKind};
-use keyturn_chain::{AccountId, Entry, Height, Role, Subject};
-use keyturn_client::{Record, Search};
+use keyturn_chain::{AccountId, Height, Subject};
+use keyturn_client::{Received, Record, Search};
 use keyturn_payments::{Found, find};
 use keyturn_serve::extract::{Path, Query, typed};
 use serde::Deserialize;
@@ -87,24 +87,16 @@ pub async fn incoming_payment(
 ) -> Answer<Json<ReceivedAnswer>> {
     let (created, since) = (which.created.map(|it| it.0), which.since.unwrap_or_default());
     let (light, account) = (app.light(), app.teller().account());
-    let references = light.spellings(&text);
-    let is_wanted = |it: &Entry| {
-        matches!(it.role, Role::Receiver | Role::Creditor)
-            && it.counterparty == payer
-            && references.contains(&it.reference)
-            && created.is_none_or(|_| it.details.created == created)
-    };
-    let find = async {
-        let through = light.present().await?.height;
-        let floor = since.max(light.unreceived_below(account, &references).await);
-        Ok((app.post.newest(floor..=through, is_wanted).await?, through))
-    };
-    match app.read(find).await? {
-        (Some(entry), _) if entry.details.created != created => {
+    let find = light.received_from(account, payer, (light.names(&text), created), since);
+    match app.read(async { Ok(Box::pin(find).await?) }).await? {
+        Received::OtherwiseDated(_) if created.is_some() => Err(Refusal::malformed(
+            "its payment under this reference has no `created`, so leave that out",
+        )),
+        Received::OtherwiseDated(_) => {
             let cause = "its payment under this reference has a `created`, so give that";
             Err(Refusal::new(409, "created_needed", cause))
         }
-        (Some(entry), _) => Ok(Json(ReceivedAnswer {
+        Received::Found(entry) => Ok(Json(ReceivedAnswer {
             outcome: OutcomeKind::split(entry.outcome).0,
             height: entry.height,
             id: entry.transfer,
@@ -114,9 +106,10 @@ pub async fn incoming_payment(
             amount: entry.amount,
             details: (&entry.details).into(),
         })),
-        (None, through) => {
+        Received::Absent(absence) => {
+            let (from, through) = (absence.from(), absence.through());
             let proved = format!(
-                "the statement proves that none came from height {since} through {through}. One that \
+                "the statement proves that none came from height {from} through {through}. One that \
                  is under way can still come"
             );
             Err(Refusal::new(404, "unpaid", proved)
@@ -147,12 +140,15 @@ async fn outcome(app: &App, Name(text): &Name, which: Which) -> Answer<(Record, 
                  had an outcome under this reference from height {since} through {through}. An attempt \
                  that is under way can still get one"
             );
-            if light.has_received(account, (text.reference(), created), since).await? {
+            let Some(none) = Box::pin(light.unreceived(account, light.names(text), since)).await?
+            else {
                 let other = "A payment to this account has the reference, and /v1/incoming/PAYER/REFERENCE gives that";
                 return Err(Refusal::new(404, "incoming", format_args!("{proved}. {other}"))
                     .with(|body| body.unsent_through = Some(through)));
-            }
-            Err(Refusal::new(404, "unpaid", proved)
+            };
+            let searched =
+                format!("Payments to the account were searched from height {} on", none.from());
+            Err(Refusal::new(404, "unpaid", format_args!("{proved}. {searched}"))
                 .with(|body| body.unpaid_through = Some(through)))
         }
     }

@@ -2,6 +2,7 @@
 //! "unpaid" needs only the statement after that. It is a cache: without it, nodes are asked
 //! (journal/proving-unpaid.md).
 
+mod heights;
 mod names;
 mod plain;
 
@@ -17,10 +18,12 @@ use itertools::Itertools;
 use keyturn_chain::{AccountId, Height, Reference, encode};
 use keyturn_crypto::Hash;
 use keyturn_files::{DirectoryLock, files};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::heights::{Hits, Side};
 pub use self::names::UsedNames;
-pub(crate) use self::names::{Currency, OpenNames, is_received};
+pub(crate) use self::names::{Currency, OpenNames};
 pub(crate) use self::plain::UsedSpellings;
 use super::run::{Item, Run, RunName};
 use crate::light::off_thread;
@@ -34,6 +37,9 @@ const MANIFEST: &str = "manifest";
 /// A look-up reads the entries of about this much time.
 const PERIOD: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(20);
+/// New fingerprints wait in memory for this long, or until there are this many.
+const STORE_PERIOD: Duration = Duration::from_secs(10);
+const MAX_UNSTORED: usize = 1 << 20;
 /// A merge holds up the index, so no run grows past this many.
 const MAX_MERGED: u64 = 1 << 26;
 
@@ -104,10 +110,10 @@ impl Bookmark {
     }
 }
 
-/// The runs have every reference that the account has used under protocol version 5, up to the mark.
+/// The mark says which part of the statement the runs are of.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Manifest {
-    mark: Bookmark,
+struct Manifest<M> {
+    mark: M,
     runs: Vec<RunName>,
 }
 
@@ -115,12 +121,14 @@ struct Manifest {
 struct Index(PathBuf);
 
 #[derive(Clone)]
-struct Stored {
-    runs: Arc<[Run<Fingerprint>]>,
-    mark: Bookmark,
+struct Runs<T, M> {
+    runs: Arc<[Run<T>]>,
+    mark: M,
 }
 
-impl Stored {
+type Stored = Runs<Fingerprint, Bookmark>;
+
+impl<T: Item, M: BorshDeserialize> Runs<T, M> {
     fn open(index: &Index) -> io::Result<Self> {
         let manifest = index.manifest()?;
         let runs = manifest.runs.into_iter().map(|name| index.run(name));
@@ -129,7 +137,7 @@ impl Stored {
 }
 
 impl Index {
-    fn manifest(&self) -> io::Result<Manifest> {
+    fn manifest<M: BorshDeserialize>(&self) -> io::Result<Manifest<M>> {
         let bytes = fs::read(self.0.join(MANIFEST))?;
         let parts = bytes.split_first_chunk().filter(|(sum, rest)| **sum == Hash::raw(rest).0);
         borsh::from_slice(parts.ok_or(io::ErrorKind::InvalidData)?.1)
@@ -139,7 +147,7 @@ impl Index {
         self.0.join(format!("{:016x}.run", name.id))
     }
 
-    fn run(&self, name: RunName) -> io::Result<Run<Fingerprint>> {
+    fn run<T: Item>(&self, name: RunName) -> io::Result<Run<T>> {
         Run::open(self.path(name), name)
     }
 
@@ -156,11 +164,11 @@ impl Index {
     }
 
     /// Replaces the index by `runs` and `new`, which reach `mark`. The caller holds the lock.
-    fn extend(
+    fn extend<T: Item + Ord>(
         &self,
         mut runs: Vec<RunName>,
-        mut new: Vec<Fingerprint>,
-        mark: Bookmark,
+        mut new: Vec<T>,
+        mark: impl BorshSerialize,
     ) -> io::Result<()> {
         // Readers of the manifest that is replaced may still open its runs.
         let mut kept = Vec::from_iter(runs.iter().map(|&name| self.path(name)));
@@ -174,7 +182,7 @@ impl Index {
             runs.pop_if(|it| it.count <= 2 * count && it.count + count <= MAX_MERGED)
         {
             count += name.count;
-            merged.push(self.run(name)?);
+            merged.push(self.run::<T>(name)?);
         }
         if count > 0 {
             let is_first = |one: &io::Result<_>, other: &io::Result<_>| {
@@ -257,8 +265,8 @@ impl Light {
         off_thread(move || kept.iter().filter_map(lacks).max_by_key(|it| it.through)).await
     }
 
-    /// Follows an account's statement for ever, and keeps eight bytes of each of its entries on
-    /// this machine. [`Self::lookup_as`] then proves "unpaid" without the older entries, and a
+    /// Follows an account's statement for ever, and keeps a few bytes of each of its entries on this machine.
+    /// [`Self::lookup_as`] and [`Self::received_from`] then prove "unpaid" without the older entries, and a
     /// [`Teller`](crate::Teller) asks no node for a name's other spellings.
     pub async fn index_references(
         &self,
@@ -272,6 +280,7 @@ impl Light {
             }
         };
         let (index, is_dated) = (self.index_of(&sender), sender.floor().is_some());
+        let (heights, (step, followed)) = (index.start_heights(&sender), watch::channel(None));
         let follow = async {
             loop {
                 let reached = match is_dated {
@@ -279,12 +288,14 @@ impl Light {
                     false => index.follow(&sender, read_at).await,
                 };
                 let pause = if reached.is_ok() || is_dated { PERIOD } else { PAUSE_AFTER_FAILURE };
+                step.send_replace(index.mark().filter(|_| reached.is_ok()));
                 on_step(reached);
                 sleep(pause).await;
             }
         };
         tokio::select! {
             never = follow => never,
+            never = heights.follow(self, followed) => never,
             never = index.plain().follow(self, &index) => never,
         }
     }
@@ -324,7 +335,7 @@ mod tests {
         for height in 1..=24 {
             let new = Vec::from_iter((0..height % 4 * 50).map(|_| Reference(rng.random())));
             let mark = Bookmark { through: Height(height), hash: Hash(rng.random()) };
-            let runs = index.manifest().map(|it| it.runs).unwrap_or_default();
+            let runs = index.manifest::<Bookmark>().map(|it| it.runs).unwrap_or_default();
             index.extend(runs, new.iter().map(|&it| Fingerprint::of(it)).collect(), mark).unwrap();
             used.extend(new);
             assert_eq!(index.lacks(&[Reference(rng.random())]).unwrap(), Some(mark));

@@ -1,15 +1,15 @@
 //! The receiver of a hold in a closed network finds its end among the payer's other payments.
 
-use keyturn::commands::block_on;
 use keyturn::localnet::Init;
-use keyturn_chain::{Action, Amount, Details};
-use keyturn_client::{Answer, Client, Payment, ReferenceText, Wallet};
+use keyturn_chain::{Action, Amount};
+use keyturn_client::{Payment, ReferenceText};
 use keyturn_payments::period::now_ms;
 use reqwest::Method;
 use serde_json::json;
 
 use super::{Gateway, ok, refused, send};
 use crate::support::{Sandbox, quick, wait_blocks};
+use crate::wallets::send_unchecked;
 
 #[test]
 fn another_payment_under_a_holds_reference_does_not_end_it() {
@@ -27,20 +27,13 @@ fn another_payment_under_a_holds_reference_does_not_end_it() {
     // The payer's own program can do what no client of this release does.
     for amount in [1, 900].map(Amount) {
         wait_blocks(&net, 0, 45);
-        let (light, receiver) = (sandbox.light(&net), to.as_str().unwrap().parse().unwrap());
         let reference = "A".parse::<ReferenceText>().unwrap().reference();
-        let sent = block_on(async {
-            let payer = Wallet::open(&sandbox.path("payer"))?.payer(&light).await?;
-            let payment = Payment {
-                details: Details { created: Some(now_ms()), ..Details::NONE },
-                ..Payment::new(reference, Action::Pay { receiver, amount })
-            };
-            let order = payment.order(payer.account, light.last_valid(light.height()));
-            let signed = payer.sign(light.network(), vec![order]).await?.remove(0);
-            Ok(Client::start(light).submit(signed, None).answer().await)
-        });
-        assert!(matches!(sent.unwrap(), Answer::Committed(it) if !it.outcome.is_rejected()));
+        let receiver = to.as_str().unwrap().parse().unwrap();
+        let mut payment = Payment::new(reference, Action::Pay { receiver, amount });
+        payment.details.created = Some(now_ms());
+        send_unchecked(&sandbox, &net, "payer", &payment);
     }
+    assert_eq!(payer.read("/v1/account")["balance"], "199");
 
     let end = |verb| send(shop.request(Method::POST, &format!("/v1/holds/{id}/{verb}")));
     assert_eq!(ok(end("decline"))["state"], "declined");

@@ -18,6 +18,7 @@ mod resends;
 mod running;
 mod spellings;
 mod statements;
+mod unpaid;
 
 use std::process::{Command, Stdio};
 

@@ -17,6 +17,10 @@ pub enum Claim {
     Unpaid {
         through: u64,
     },
+    /// Its receiver has not had it.
+    Unreceived {
+        through: u64,
+    },
     /// It has not been paid, and never will be.
     Never,
     /// A payment with another creation time has its reference, which says nothing of this one.
@@ -92,6 +96,27 @@ impl Question {
             (_, None) => outcome(&said["id"]),
         }
     }
+}
+
+/// What the gateway of its receiver says of each payment of `sender`.
+pub fn of_the_receiver<'a>(
+    story: &'a Story,
+    view: &View,
+    sender: &str,
+) -> Vec<(&'a Payment, Claim, Value)> {
+    let id = story.sandbox.ok(&format!("account show {sender}"))["id"].take();
+    let ask = |payment: &'a Payment| {
+        let query = payment.created.map(|it| format!("?created={it}")).unwrap_or_default();
+        let path = format!("/v1/incoming/{}/{}{query}", id.as_str().unwrap(), payment.reference);
+        let (status, said) = view.shop.get(&path);
+        let claim = match status {
+            200 => Claim::Outcome { id: said["id"].clone() },
+            404 => Claim::Unreceived { through: said["unpaid_through"].as_u64().unwrap() },
+            _ => Claim::Unknown,
+        };
+        (payment, claim, said)
+    };
+    story.payments.iter().filter(|it| it.sender == sender).map(ask).collect()
 }
 
 /// Runs a file with the payments of `sender`, which a last row stops that no balance covers.

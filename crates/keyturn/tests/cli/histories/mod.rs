@@ -37,7 +37,8 @@ fn check(seed: u64) {
     asked.shuffle(&mut random);
     let mut claims = Vec::new();
     for (view, sender) in views.iter().flat_map(|view| SENDERS.map(|sender| (view, sender))) {
-        let rows = answers::of_a_stopped_file(&story, view, sender);
+        let mut rows = answers::of_the_receiver(&story, view, sender);
+        rows.extend(answers::of_a_stopped_file(&story, view, sender));
         claims.extend(rows.into_iter().map(|(payment, claim, said)| (view, payment, claim, said)));
     }
     for (view, payment, question) in asked {
@@ -65,6 +66,9 @@ fn check(seed: u64) {
             Claim::Unpaid { through } => {
                 order.is_none_or(|it| it["height"].as_u64() > Some(*through))
             }
+            Claim::Unreceived { through } => {
+                !is_paid || order.is_some_and(|it| it["height"].as_u64() > Some(*through))
+            }
             Claim::Never => !is_paid,
             Claim::Reused => payment.created.is_some(),
             Claim::Unknown => !view.has_honest_node,
@@ -75,7 +79,7 @@ fn check(seed: u64) {
     assert!(wrong.is_empty(), "seed {seed}: {wrong:#?}");
     let kinds = claims.iter().map(|it| std::mem::discriminant(&it.2));
     assert!(
-        std::collections::HashSet::<_>::from_iter(kinds).len() >= 5,
+        std::collections::HashSet::<_>::from_iter(kinds).len() >= 6,
         "the answers lack variety"
     );
 }

@@ -18,6 +18,7 @@ pub struct View {
     /// With one that has all history, no answer may be unknown.
     pub has_honest_node: bool,
     gateways: [Gateway; 2],
+    pub shop: Gateway,
     _relays: Vec<Relay>,
 }
 
@@ -29,12 +30,14 @@ impl View {
         let nodes = format!("--node {}", urls.join(","));
         let gateways =
             SENDERS.map(|it| Gateway::start(&story.sandbox, &format!("--from {it} {nodes}")));
+        let shop = Gateway::start(&story.sandbox, &format!("--from test:1 {nodes}"));
         let has_honest_node = honest.is_some();
         Self {
             name,
             nodes,
             has_honest_node,
             gateways,
+            shop,
             _relays: relays.into_iter().chain(honest).collect(),
         }
     }

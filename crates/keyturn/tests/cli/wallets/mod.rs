@@ -18,6 +18,7 @@ mod old_records;
 mod old_versions;
 mod open_drafts;
 mod outputs;
+mod own_account;
 mod pipes;
 mod redated;
 mod resaved;

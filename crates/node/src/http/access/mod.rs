@@ -97,7 +97,11 @@ impl Caller {
 
     fn require(&self, need: Need<'_>) -> Result<Sight, Refusal> {
         let (sight, are_all_valid) = self.doorkeeper.sight(self.tokens())?;
-        if sight.meets(need) {
+        // Such a route leaves out what concerns none of the caller's accounts. For an ended token, that would
+        // call the caller's own payment absent.
+        let is_partial =
+            !are_all_valid && matches!((need, &sight), (Need::AnyAccount, Sight::Accounts(_)));
+        if sight.meets(need) && !is_partial {
             return Ok(sight);
         }
         let needs_a_token = !are_all_valid || sight == Sight::Accounts(Vec::new());

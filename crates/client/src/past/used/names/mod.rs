@@ -11,7 +11,7 @@ mod reading;
 mod storing;
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::{fmt, io};
 
 use keyturn_chain::{AccountId, AccountKind, Entry, Height, Outcome, Reason, Reference, encode};
@@ -19,6 +19,7 @@ use keyturn_files::FileError;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::heights::Heights;
 use super::plain::PlainPayments;
 use super::{Bookmark, Fingerprint, Index, LASTING, Stored};
 use crate::light::off_thread;
@@ -62,11 +63,19 @@ impl fmt::Debug for OpenNames {
     }
 }
 
+impl OpenNames {
+    pub(super) fn heights(&self, account: AccountId) -> Option<Arc<Heights>> {
+        self.0.lock().get(&account)?.heights.lock().upgrade()
+    }
+}
+
 struct Shared {
     kind: AccountKind,
     known: Mutex<Known>,
     /// It gets each page that is read for this index.
     plain: Arc<PlainPayments>,
+    /// So does this, while the account is followed.
+    heights: Mutex<Weak<Heights>>,
     /// Held while the statement is read.
     reading: tokio::sync::Mutex<()>,
     /// Held while the directory is written, which no search waits for. It has the time of the last attempt.
@@ -96,12 +105,13 @@ fn is_claim(Entry { details, outcome, .. }: &Entry) -> bool {
     is_marked && *outcome == Outcome::Rejected(Reason::ZeroAmount)
 }
 
+/// Release 0.5.0 may share the directory, and relies on these.
 fn of_received(reference: Reference) -> Fingerprint {
     Fingerprint::of_bytes(&encode(&(reference, "received")))
 }
 
 /// Whether another account has ordered it, and it was not rejected.
-pub(crate) fn is_received(entry: &Entry) -> bool {
+fn is_received(entry: &Entry) -> bool {
     !entry.role.is_senders() && !entry.outcome.is_rejected()
 }
 
@@ -128,18 +138,16 @@ impl Light {
         self.open_index(sender.id(), sender.account.standing.kind())
     }
 
-    /// The mark of `account`'s index, and whether it has received under `reference` by then. A dated account's
-    /// index lacks what release 0.4.1 has read for it, so that serves only if its caller `is_dated`.
-    pub(crate) async fn received_up_to(
+    /// Whether this process's index of `account` has seen it receive under any of `references`. It skips blocks
+    /// with none of the account's own orders, so "no" proves nothing.
+    pub(crate) async fn has_seen_received(
         &self,
         account: AccountId,
-        reference: Reference,
-        is_dated: bool,
-    ) -> Option<(Bookmark, bool)> {
-        let index = self.built_index(account)?;
-        let index = (is_dated || index.shared.kind == AccountKind::Lasting).then_some(index)?;
-        let (mark, found) = index.search_as_it_is(vec![of_received(reference)]).await?;
-        Some((mark, !found.is_empty()))
+        references: &[Reference],
+    ) -> bool {
+        let Some(index) = self.built_index(account) else { return false };
+        let wanted = references.iter().copied().map(of_received).collect();
+        index.search_as_it_is(wanted).await.is_some_and(|(_, found)| !found.is_empty())
     }
 
     /// Drops each of `references` that this process's index of `account` shows to have had no lasting order
@@ -184,7 +192,8 @@ impl Light {
             let mark = stored.as_ref().map(|it| it.mark);
             let known = Mutex::new(Known { mark, stored, ..Known::default() });
             let plain = PlainPayments::open(self, account).into();
-            Arc::new(Shared { kind, known, plain, reading: ().into(), storing: None.into() })
+            let (heights, reading, storing) = Default::default();
+            Arc::new(Shared { kind, known, plain, heights, reading, storing })
         });
         UsedNames { light: self.clone(), account, index, shared: shared.clone() }
     }
@@ -198,6 +207,13 @@ impl UsedNames {
 
     pub(super) fn plain(&self) -> &Arc<PlainPayments> {
         &self.shared.plain
+    }
+
+    /// It serves searches for as long as the caller holds it.
+    pub(super) fn start_heights(&self, sender: &Sender) -> Arc<Heights> {
+        let heights = Arc::new(Heights::open(&self.light, sender));
+        *self.shared.heights.lock() = Arc::downgrade(&heights);
+        heights
     }
 
     /// `None` unless it is built.

@@ -1,22 +1,15 @@
 //! Reads an account's statement into its index, around what nodes have pruned.
 
-use futures_util::future::join_all;
-use keyturn_api::CommitQuery;
 use keyturn_chain::{AccountKind, Entry, Height};
 use tokio::time::{Instant, sleep};
 
-use super::storing::MAX_UNSTORED;
 use super::{Currency, Known, UsedNames, fingerprints};
 use crate::log::Sender;
-use crate::past::used::{Bookmark, LASTING_OF_0_4, Stored};
+use crate::past::used::{Bookmark, LASTING_OF_0_4, MAX_UNSTORED, Stored};
 use crate::{Error, Notice, Result, Statement};
 
-/// Whether every node has pruned it. One that is down may still have it.
-fn is_gone(error: &Error) -> bool {
-    error.is_pruned() && !matches!(error, Error::Mixed { .. })
-}
-
-/// The lowest height above `pruned` and up to `last` at which `read` works, with what it gives.
+/// The lowest height above `pruned` and up to `last` at which `read` works, with what it gives. A hole
+/// would outlast whatever keeps a node from answering now, so each must say that it has pruned the height before.
 async fn first_kept<T, F: Future<Output = Result<T>>>(
     mut pruned: Height,
     last: Height,
@@ -26,7 +19,7 @@ async fn first_kept<T, F: Future<Output = Result<T>>>(
     while pruned.next() < kept {
         let middle = Height(pruned.0.midpoint(kept.0));
         match read(middle).await {
-            Err(error) if is_gone(&error) => pruned = middle,
+            Err(error) if error.is_gone() => pruned = middle,
             found => (kept, first) = (middle, Some((middle, found?))),
         }
     }
@@ -141,7 +134,7 @@ impl UsedNames {
         }
         match page {
             Ok(page) if hash.is_some_and(|it| it != page.opening_hash) => self.start_anew(),
-            Err(error) if is_gone(&error) => {
+            Err(error) if error.is_gone() => {
                 let read = |from| self.light.statement_page(self.account, from, tip);
                 let page = first_kept(from, tip, read).await?.map(|(_, page)| page);
                 let last = page.as_ref().map_or(tip, |it| it.from.back(1));
@@ -157,7 +150,8 @@ impl UsedNames {
     /// has it. The entries before it then do not matter, whoever has pruned them.
     async fn jump_to_first_order(&self, sender: &Sender, mark: Option<Bookmark>) -> Result<bool> {
         let from = mark.map_or(Height::GENESIS, |it| it.through.next());
-        let Some(through) = sender.first_order(self.light.genesis(), from) else {
+        let first = sender.first_order(self.light.genesis(), from);
+        let Some(through) = first.filter(|_| self.light.sees_everything()) else {
             return Ok(false);
         };
         let body = match self.light.commits(through, true).next().await {
@@ -178,10 +172,14 @@ impl UsedNames {
         if !may_have_ordered(from, last) {
             return Ok(());
         }
+        // A receipt would show an order, but not that its block has no other.
+        if !self.light.sees_everything() {
+            return self.skip_through(last);
+        }
         let read = |height| async move { self.light.commits(height, true).next().await.map(drop) };
         let mut next = first_kept(from.back(1), last, read).await?.map_or(last.next(), |it| it.0);
         if next > from.max(Height(1)) && may_have_ordered(from, next.back(1)) {
-            self.skip_through(next.back(1)).await?;
+            self.skip_through(next.back(1))?;
         }
         let mut blocks = self.light.commits(next, true);
         while next <= last && may_have_ordered(next, last) {
@@ -194,18 +192,8 @@ impl UsedNames {
         Ok(())
     }
 
-    /// Fails unless the user does without the blocks up to `through`, and each node says that it has
-    /// pruned them. The hole would outlast whatever keeps a node from answering now.
-    async fn skip_through(&self, through: Height) -> Result<()> {
-        let query =
-            CommitQuery { from: Some(through), certificates: Some(false), transfers: Some(true) };
-        for answer in join_all(self.light.pool().nodes.iter().map(|it| it.commits(&query))).await {
-            match answer {
-                Err(error) if error.is_pruned() => {}
-                Err(error) => return Err(error),
-                Ok(_) => return Err(Error::NoStatement),
-            }
-        }
+    /// Fails unless the user does without the blocks up to `through`, which every node has pruned.
+    fn skip_through(&self, through: Height) -> Result<()> {
         let mut known = self.shared.known.lock();
         if known.was_built || !self.light.options().allow_pruned_references {
             known.current_at = None;
@@ -220,7 +208,11 @@ impl UsedNames {
 
     /// Moves on from the mark `before`, to the end of `page` or else to `end`.
     fn take_in(&self, before: Option<Bookmark>, page: Option<Statement>, end: Bookmark) {
-        page.iter().for_each(|it| self.shared.plain.take_in(&self.light, it));
+        if let Some(page) = &page {
+            self.shared.plain.take_in(&self.light, page);
+            let heights = self.shared.heights.lock().upgrade();
+            heights.inspect(|it| _ = it.take_in(page));
+        }
         let new =
             Vec::from_iter(page.iter().flat_map(|it| fingerprints(self.shared.kind, &it.entries)));
         let reached =
@@ -244,7 +236,7 @@ mod tests {
 
     #[tokio::test]
     async fn no_block_is_skipped_while_a_node_that_may_have_it_is_away() {
-        let pruned = Error::Api { node: "one".to_owned(), error: Pruned.because("gone") };
+        let pruned = Error::Gone { node: "one".to_owned(), error: Pruned.because("gone") };
         let below_7 = |error: Error| {
             move |height| ready(if height < Height(7) { Err(error.clone()) } else { Ok(()) })
         };

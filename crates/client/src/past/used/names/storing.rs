@@ -1,15 +1,10 @@
 //! Writes what an index has read to its directory.
 
-use std::time::Duration;
-
 use tokio::time::Instant;
 
 use super::UsedNames;
 use crate::light::off_thread;
-
-/// New fingerprints wait in memory for this long, or until there are this many.
-const STORE_PERIOD: Duration = Duration::from_secs(10);
-pub(super) const MAX_UNSTORED: usize = 1 << 20;
+use crate::past::used::{MAX_UNSTORED, STORE_PERIOD};
 
 impl UsedNames {
     pub(super) async fn store_if_due(&self) {
