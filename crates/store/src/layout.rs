@@ -106,6 +106,8 @@ pub(crate) const INCREMENTS: (&str, Kind) = ("increments", *b"incr");
 pub(crate) const DOWNLOAD: (&str, Kind) = ("download", SNAPSHOTS.1);
 /// One file for a span of heights, with a frame for each run of recent references.
 pub(crate) const RECENT_REFERENCES: (&str, Kind) = ("recent-references", *b"rrun");
+/// A second copy of those.
+pub(crate) const SPARE_REFERENCES: (&str, Kind) = ("spare-references", RECENT_REFERENCES.1);
 /// Files with random numbers.
 pub(crate) const ACCOUNT_KEYS: (&str, Kind) = ("account-keys", *b"akey");
 /// One file.

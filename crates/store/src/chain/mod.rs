@@ -64,7 +64,9 @@ use crate::guides::Guides;
 use crate::index::Index;
 use crate::key_files::KeyFiles;
 use crate::key_needs::KeyNeeds;
-use crate::layout::{ACCOUNT_KEYS, DOWNLOAD, Folder, INCREMENTS, RECENT_REFERENCES, SNAPSHOTS};
+use crate::layout::{
+    ACCOUNT_KEYS, DOWNLOAD, Folder, INCREMENTS, RECENT_REFERENCES, SNAPSHOTS, SPARE_REFERENCES,
+};
 use crate::references::{References, TableSizes};
 use crate::room::{DiskRoom, RoomWatch};
 use crate::snapshots::{Download, Keys, Recent, Snapshots};
@@ -183,7 +185,7 @@ impl ChainStore {
             let keys = Keys { store: keys.clone(), files: key_files.clone() };
             Snapshots::open(Folder::new(data, network, kind), headers.tip(), Some(keys))
         };
-        let recent = Folder::new(data, network, RECENT_REFERENCES);
+        let recent = [RECENT_REFERENCES, SPARE_REFERENCES].map(|it| Folder::new(data, network, it));
         let recent = Arc::new(Recent::open(recent, genesis.window_blocks));
         let mut store = Self(Arc::new(Parts {
             epochs,

@@ -88,7 +88,8 @@ impl ChainStore {
     /// The file whose damage keeps a state of this height, or no state, from where it once was.
     pub fn file_that_holds_back(&self, state: Option<Height>) -> Option<PathBuf> {
         let Parts { headers, bodies, snapshots, key_files, mark, .. } = &*self.0;
-        let set_aside = |from| Some(key_files.failed().unwrap_or(snapshots.set_aside_from(from)?));
+        let set_aside =
+            |from| Some(key_files.failed().unwrap_or(snapshots.cause_of_loss_from(from)?));
         // A node prunes only below a snapshot, so one that has neither has lost its snapshots.
         let has_lost_snapshots =
             self.applied_retention().is_some_and(|it| it.body_blocks.is_some())

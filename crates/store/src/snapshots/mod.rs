@@ -315,11 +315,13 @@ impl Snapshots {
         self.files.set_aside(height.0, &durable::damaged_name(&path))
     }
 
-    /// The former name of the newest one that is still set aside, if it is of `height` or later.
-    pub fn set_aside_from(&self, height: Height) -> Option<PathBuf> {
+    /// If one of `height` or later is still set aside, the file of references that has cost it, or else
+    /// the former name of the newest.
+    pub fn cause_of_loss_from(&self, height: Height) -> Option<PathBuf> {
         let (held, damaged) = (self.heights(), self.damaged.lock());
-        let newest = damaged.range(height.0..).rfind(|&&it| !held.contains(&Height(it)));
-        newest.map(|&it| self.files.folder.path(it))
+        let newest = damaged.range(height.0..).rfind(|&&it| !held.contains(&Height(it)))?;
+        let failed = self.recent.as_ref().and_then(|(recent, _)| recent.failed());
+        Some(failed.unwrap_or(self.files.folder.path(*newest)))
     }
 
     fn remove(&self, height: Height) -> io::Result<()> {
