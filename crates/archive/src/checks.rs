@@ -5,6 +5,8 @@ use std::ops::Range;
 
 use keyturn_chain::{Ballot, Body, Certificate, Header, HeaderRun, Height, Schedule, decode};
 use keyturn_crypto::Hash;
+use keyturn_ledger::Manifest;
+use keyturn_storage::damaged;
 
 use crate::Supply;
 
@@ -17,6 +19,12 @@ pub fn verified_body(height: Height, contents: &Hash, bytes: &[u8]) -> io::Resul
     let body = decode::<Body>(bytes).ok().filter(|body| body.contents().hash() == *contents);
     let cause = || format!("the archive's body of block {height} does not match its header");
     body.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, cause()))
+}
+
+/// Checks the frame of a snapshot that has this `key`, which is above that of the `manifest`.
+pub fn check_chunk(manifest: &Manifest, key: u64, bytes: &[u8]) -> io::Result<()> {
+    let chunk = decode::<Vec<u8>>(bytes).map_err(damaged)?;
+    manifest.check_chunk(key as u32 - 1, &chunk).map_err(damaged)
 }
 
 /// Checks the certificates of one run's blocks.

@@ -2,11 +2,11 @@
 
 use std::io;
 
-use keyturn_chain::{Body, Checkpoint, HeaderRun, Height, decode};
+use keyturn_chain::{Body, Checkpoint, Genesis, Header, HeaderRun, Height, decode};
 use keyturn_ledger::Manifest;
 use keyturn_storage::{Missing, ReferenceLog, without};
 
-use crate::checks::{verified_body, wrong};
+use crate::checks::{check_chunk, verified_body, wrong};
 use crate::{Archive, Bucket, Check, Kind, Supply, if_intact};
 
 #[derive(Debug, Default)]
@@ -69,38 +69,45 @@ impl Archive {
         Ok(CopiedBodies { missing, body_bytes, is_cold, has_added, damage })
     }
 
-    /// Says whether the archive then holds all of the snapshot at `block`. Its manifest goes last, so
-    /// a snapshot that is listed has been whole. The references that it names come from `log`.
+    /// Says whether the archive then holds all of the snapshot at `header`, or with none that of genesis.
+    /// Its manifest goes last, so a snapshot that is listed has been whole. The references that it names
+    /// come from `log`.
     pub fn copy_snapshot(
         &self,
-        block: Checkpoint,
+        (genesis, header): (&Genesis, Option<&Header>),
         (mut supply, log): (Supply<'_>, Option<&dyn ReferenceLog>),
-        check: Check<'_>,
     ) -> io::Result<bool> {
+        let block = self.block_of_state(header);
         let series = (Kind::Snapshots, &[block][..]);
-        let (mut chunks, mut references) = (0, 0);
-        let check_manifest = &mut |key, bytes: &[u8]| {
-            let manifest = decode::<Vec<u8>>(bytes).and_then(|part| decode::<Manifest>(&part));
-            let manifest = manifest.map_err(|_| wrong("snapshot's manifest"))?;
-            (chunks, references) =
-                (manifest.chunks(), manifest.log().map_or(0, |it| it.frontier.size()));
-            check(key, bytes)
+        let verified = |bytes: &[u8]| {
+            let manifest = decode::<Vec<u8>>(bytes).and_then(|part| decode::<Manifest>(&part)).ok();
+            let manifest = manifest.filter(|it| it.check(genesis, header).is_ok());
+            manifest.ok_or_else(|| wrong("snapshot's manifest"))
         };
-        let held = self.series(series.0, block.height, series.1)?.get(0, check_manifest);
-        let manifest = match held {
-            Ok(Some(manifest)) => manifest,
+        let check_manifest = &mut |_, bytes: &[u8]| verified(bytes).map(drop);
+        let first = match self.series(series.0, block.height, series.1)?.get(0, check_manifest) {
+            Ok(Some(first)) => first,
             Err(error) if crate::is_cold(&error) => return Err(error),
             lacking => match supply(0, check_manifest)? {
-                Some(manifest) => manifest,
+                Some(first) => first,
                 None => return if_intact(lacking).map(|_| false),
             },
         };
-        if !self.fill(series, 1..=chunks.into(), supply, check)?.lacking.is_empty() {
+        let manifest = verified(&first)?;
+        let check = &mut |key, bytes: &[u8]| check_chunk(&manifest, key, bytes);
+        if !self.fill(series, 1..=manifest.chunks().into(), supply, check)?.lacking.is_empty() {
             return Ok(false);
         }
+        let references = manifest.log().map_or(0, |it| it.frontier.size());
         if let Some(log) = log.filter(|log| log.size() >= references) {
             self.put_log(log, references)?;
         }
-        self.fill(series, 0..1, Box::new(|_, _| Ok(Some(manifest.clone()))), check).map(|_| true)
+        let supply = Box::new(|_, _: Check<'_>| Ok(Some(first.clone())));
+        self.fill(series, 0..1, supply, check_manifest).map(|_| true)
+    }
+
+    /// The block that names the snapshot at `header`, or with none that of genesis.
+    pub fn block_of_state(&self, header: Option<&Header>) -> Checkpoint {
+        header.map_or(Checkpoint { height: Height::GENESIS, hash: self.network() }, Checkpoint::of)
     }
 }

@@ -198,18 +198,6 @@ impl Archive {
         Ok(places.into_iter().map(place).collect())
     }
 
-    /// Whether an epoch has a table of this kind, and every part that that names.
-    pub(crate) fn old_series_looks_whole(&self, kind: Kind, epoch: u64) -> io::Result<bool> {
-        let read = |bytes: bytes::Bytes| self.old_table(kind, epoch, &bytes);
-        let Some(places) = if_intact(self.bucket().get(&table(kind, epoch)).and_then(read))? else {
-            return Ok(false);
-        };
-        let parts = self.old_parts(kind, self.epochs().start(epoch))?;
-        let parts = BTreeSet::from_iter(parts.iter().map(|(_, name)| name.as_str()));
-        Ok(places.iter().all(|place| parts.contains(&*place.name))
-            && self.bucket().has(&first_part(kind, epoch))?)
-    }
-
     pub(crate) fn old_id(&self) -> io::Result<Option<Hash>> {
         if_intact(self.bucket().get(ID).and_then(|bytes| self.unwrap(*b"arid", ID, &bytes)))
     }

@@ -10,8 +10,10 @@ use std::{io, iter};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use keyturn_chain::{Checkpoint, Height};
+use keyturn_chain::{Checkpoint, Height, decode};
+use keyturn_ledger::Manifest;
 
+use crate::checks::check_chunk;
 use crate::errors::{ROTTEN, cut_short, damaged, if_present, most_hopeful};
 use crate::part::{Frame, Part};
 use crate::{Archive, Check, Kind, Supply, if_intact, is_loss, names};
@@ -103,11 +105,6 @@ impl FromIterator<Series> for Series {
 }
 
 impl Series {
-    /// Whether the names of its parts claim all of `keys`.
-    pub fn claims(&self, mut keys: Range<u64>) -> bool {
-        keys.all(|key| self.parts.iter().any(|part| part.is_exact && part.keys.contains(&key)))
-    }
-
     /// The best frame of `key` that passes `check`. It is `None` if no part has had one.
     pub(crate) fn find(&mut self, key: u64, check: Check<'_>) -> io::Result<Option<Frame>> {
         self.parts.retain(|part| key < part.keys.end && !matches!(part.state, State::Spent));
@@ -142,19 +139,39 @@ impl Series {
     }
 
     /// The frame of `key`, where any changed byte beside the frame is an error too.
-    fn get_flawless(&mut self, key: u64) -> io::Result<Option<Frame>> {
-        match self.find(key, &mut |_, _| Ok(()))? {
+    fn get_flawless(&mut self, key: u64, check: Check<'_>) -> io::Result<Option<Frame>> {
+        match self.find(key, check)? {
             Some(Frame { flaw: Some(flaw), .. }) => Err(flaw),
             frame => Ok(frame),
         }
     }
 
     /// Its values from that of `key` on. It ends at the first hole, or after the first error.
-    pub fn items<T: BorshDeserialize>(mut self, key: u64) -> impl Iterator<Item = io::Result<T>> {
+    pub fn items<T: BorshDeserialize>(self, key: u64) -> impl Iterator<Item = io::Result<T>> {
+        self.checked_items(key, |_, _| Ok(()))
+    }
+
+    /// The parts of a snapshot. Each chunk matches the manifest, which is the caller's to verify.
+    pub(crate) fn snapshot_parts(self) -> impl Iterator<Item = io::Result<Vec<u8>>> {
+        let mut manifest = None;
+        self.checked_items(0, move |key, bytes| match &manifest {
+            Some(manifest) if key > 0 => check_chunk(manifest, key, bytes),
+            _ => {
+                let read = decode::<Vec<u8>>(bytes).and_then(|part| decode::<Manifest>(&part));
+                read.map(|it| manifest = Some(it)).map_err(keyturn_storage::damaged)
+            }
+        })
+    }
+
+    fn checked_items<T: BorshDeserialize>(
+        mut self,
+        key: u64,
+        mut check: impl FnMut(u64, &[u8]) -> io::Result<()>,
+    ) -> impl Iterator<Item = io::Result<T>> {
         let mut next = Some(key);
         iter::from_fn(move || {
             let key = next.take()?;
-            Some(self.get_flawless(key).transpose()?.and_then(
+            Some(self.get_flawless(key, &mut check).transpose()?.and_then(
                 |Frame { place, payload, .. }| {
                     let value =
                         borsh::from_slice(&payload).map_err(|it| damaged(&place.name, it))?;
@@ -170,6 +187,8 @@ impl Series {
         if self.parts.is_empty() {
             return Ok(keys.is_empty());
         }
-        keys.try_fold(true, |is_whole, key| Ok(self.get_flawless(key)?.is_some() && is_whole))
+        keys.try_fold(true, |is_whole, key| {
+            Ok(self.get_flawless(key, &mut |_, _| Ok(()))?.is_some() && is_whole)
+        })
     }
 }

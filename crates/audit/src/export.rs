@@ -8,8 +8,7 @@ use std::ops::RangeInclusive;
 use keyturn_archive::{
     Archive, Catalog, Certifier, Kind, RunId, agree, any_of, if_intact, is_cold,
 };
-use keyturn_chain::{Checkpoint, Genesis, HeaderRun, Height, Schedule, decode};
-use keyturn_ledger::{Restore, SnapshotError};
+use keyturn_chain::{Checkpoint, Genesis, HeaderRun, Height, Schedule};
 use rangemap::RangeSet;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use serde::Serialize;
@@ -55,8 +54,8 @@ impl Sum for Exported {
     }
 }
 
-/// Adds what the node holds of the selection, and the archive lacks. It can be stopped at any time
-/// and run again.
+/// Adds what the node holds of the selection, and the archive lacks or has lost. So it reads all of the
+/// selection back. It can be stopped at any time and run again.
 pub fn export(
     node: &NodeSource,
     (archive, genesis): (&Archive, &Genesis),
@@ -115,22 +114,8 @@ fn export_genesis_accounts(
     archive: &Archive,
     genesis: &Genesis,
 ) -> io::Result<()> {
-    let mut state = None;
-    let mut check = |key: u64, bytes: &[u8]| {
-        let part: Vec<u8> = decode(bytes)?;
-        let Some(index) = (key as u32).checked_sub(1) else {
-            return Restore::new(genesis, decode(&part)?, None).map(|it| state = Some(it));
-        };
-        // This keeps no accounts in memory.
-        let state = state.as_mut().expect("the manifest is checked first");
-        match state.manifest().check_accounts(index, &part) {
-            Err(SnapshotError::NoSuchChunk(_)) => state.add(index, &part),
-            checked => checked,
-        }
-    };
-    let check = &mut |key, bytes: &[u8]| check(key, bytes).map_err(keyturn_storage::damaged);
-    let block = Checkpoint { height: Height::GENESIS, hash: archive.network() };
-    match archive.copy_snapshot(block, (node.supply(Kind::Snapshots, block), None), check) {
+    let supply = node.supply(Kind::Snapshots, archive.block_of_state(None));
+    match archive.copy_snapshot((genesis, None), (supply, None)) {
         Ok(false) => {
             Err(io::Error::other("the node lacks the genesis accounts, or gives false ones"))
         }
@@ -205,23 +190,21 @@ fn export_epoch(
                 .chain(is_selected.then(|| node.supply(kind, reach))),
         )
     };
-    let is_whole = |kind, keys| io::Result::Ok(has_ended && catalog.looks_whole(kind, last, keys)?);
     let count = |heights: &RangeSet<u64>| heights.iter().map(|it| it.end - it.start).sum::<u64>();
-    let headers = run.headers.len() as u64;
-    let mut held = Exported { headers, certificates: headers, bodies: headers, unsigned_bodies: 0 };
+    let (headers, certifier) = (run.headers.len() as u64, Certifier::new(&run, schedule));
     // The last block's certificate is with the headers.
-    let (kind, keys) = (Kind::Certificates, first..last.height.0);
-    if !is_whole(kind, keys.clone())? {
-        let certifier = Certifier::new(&run, schedule);
-        let supply = certifier.verified(supply(kind, selection.certificates));
+    let lacking_certificates = {
+        let supply = certifier.verified(supply(Kind::Certificates, selection.certificates));
         let check = &mut |key, bytes: &[u8]| certifier.of_block(Height(key), bytes).map(drop);
-        held.certificates -= count(&archive.fill((kind, &blocks), keys, supply, check)?.lacking);
-    }
-    if !is_whole(Kind::Bodies, first..first + headers)? {
-        let supply = |kind| supply(kind, selection.bodies);
-        let missing = archive.copy_bodies((&run, &blocks), supply, |_, _| Ok(()))?.missing;
-        held.unsigned_bodies = count(&missing.signatures);
-        held.bodies -= count(&missing.bodies) + held.unsigned_bodies;
-    }
-    archive.add_run(&run).map(|()| held)
+        archive.fill((Kind::Certificates, &blocks), first..last.height.0, supply, check)?.lacking
+    };
+    let supply = |kind| supply(kind, selection.bodies);
+    let missing = archive.copy_bodies((&run, &blocks), supply, |_, _| Ok(()))?.missing;
+    archive.add_run(&run)?;
+    Ok(Exported {
+        headers,
+        certificates: headers - count(&lacking_certificates),
+        bodies: headers - count(&missing.bodies) - count(&missing.signatures),
+        unsigned_bodies: count(&missing.signatures),
+    })
 }

@@ -149,7 +149,10 @@ impl ArchiveSource {
 
     /// Reads a snapshot, and the segments of its log that the one `before` it does not have whole.
     fn check_snapshot(&self, height: Height, before: Option<Height>) -> io::Result<()> {
-        self.catalog.snapshot(height)?.try_for_each(|part| part.map(drop))?;
+        self.catalog
+            .snapshot_series(height)?
+            .items::<Vec<u8>>(0)
+            .try_for_each(|it| it.map(drop))?;
         let log_of = |height| {
             let manifest: Manifest =
                 decode(&self.catalog.snapshot(height).ok()?.next()?.ok()?).ok()?;

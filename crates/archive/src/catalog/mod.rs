@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::Range;
 
 use itertools::Itertools;
 use keyturn_chain::{Checkpoint, Epochs, Genesis, Handover, HeaderRun, Height};
@@ -232,23 +231,21 @@ impl Catalog {
         })
     }
 
-    /// Whether the names in the first copy claim all of `keys` for the epoch that ends with `block`.
-    pub fn looks_whole(&self, kind: Kind, block: Checkpoint, keys: Range<u64>) -> io::Result<bool> {
-        Ok(self.archive().series(kind, block.height, &[block])?.claims(keys)
-            || self.archive().old_series_looks_whole(kind, self.epochs().of(block.height))?)
-    }
-
-    /// The parts of the snapshot at `height`.
+    /// The parts of the snapshot at `height`. Each chunk matches the first part.
     pub fn snapshot(
         &self,
         height: Height,
     ) -> io::Result<impl Iterator<Item = io::Result<Vec<u8>>> + use<>> {
+        self.snapshot_series(height).map(Series::snapshot_parts)
+    }
+
+    pub fn snapshot_series(&self, height: Height) -> io::Result<Series> {
         let mut blocks = self.named_blocks(&self.snapshots, height);
         if blocks.is_empty() && self.snapshots.contains_key(&height) {
             // One in the old layout has no manifest that names its block, and its repairs are under that.
             let own = || self.block_in(&self.run(self.epochs().of(height))?, height);
             blocks.extend(match height {
-                Height::GENESIS => Some(Checkpoint { height, hash: self.archive().network() }),
+                Height::GENESIS => Some(self.archive().block_of_state(None)),
                 _ => if_intact(own())?.flatten(),
             });
         } else if blocks.len() > 1 {
@@ -256,7 +253,7 @@ impl Catalog {
             let own = self.block_in(&run, height)?;
             blocks.retain(|&block| Some(block) == own);
         }
-        Ok(self.series_in(Kind::Snapshots, height, &blocks)?.items(0))
+        self.series_in(Kind::Snapshots, height, &blocks)
     }
 
     /// The heights that have a folder of parts in any copy.

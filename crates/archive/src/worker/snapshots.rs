@@ -8,8 +8,6 @@ use keyturn_ledger::Manifest;
 use keyturn_storage::{ChainReader, LogSegment, damaged};
 
 use super::Worker;
-use crate::checks::wrong;
-use crate::supply::from_disk;
 use crate::{Archive, Catalog, Kind, Lineage, is_cold};
 
 impl<D: ChainReader + Lineage> Worker<D> {
@@ -23,7 +21,7 @@ impl<D: ChainReader + Lineage> Worker<D> {
 
     fn block_at(&self, height: Height) -> io::Result<Option<Checkpoint>> {
         match height {
-            Height::GENESIS => Ok(Some(Checkpoint { height, hash: self.archive.network() })),
+            Height::GENESIS => Ok(Some(self.archive.block_of_state(None))),
             _ => Ok(self.disk.header(height)?.as_ref().map(Checkpoint::of)),
         }
     }
@@ -46,16 +44,12 @@ impl<D: ChainReader + Lineage> Worker<D> {
         Err(damaged(format_args!("the snapshot at height {height} cannot be read")))
     }
 
-    /// All nodes have the same bytes for one block, so the archive's must be the disk's. Says whether
-    /// the archive then holds it, which it does in cold storage too.
+    /// Says whether the archive then holds it, which it does in cold storage too.
     fn copy_snapshot(&self, archive: &Archive, block: Checkpoint) -> io::Result<bool> {
-        let mut own = from_disk(&self.disk, Kind::Snapshots, block);
-        let check = &mut |key, bytes: &[u8]| match own(key, &mut |_, _| Ok(()))? {
-            Some(own) if own != bytes => Err(wrong("snapshot")),
-            _ => Ok(()),
-        };
+        let header = (block.height > Height::GENESIS).then(|| self.disk.header(block.height));
+        let header = header.transpose()?.flatten();
         let (supply, log) = (self.supply(Kind::Snapshots, block), self.disk.references());
-        match archive.copy_snapshot(block, (supply, Some(&*log)), check) {
+        match archive.copy_snapshot((&self.genesis, header.as_ref()), (supply, Some(&*log))) {
             Err(error) if is_cold(&error) => Ok(true),
             copied => copied,
         }

@@ -35,7 +35,6 @@ fn an_old_table_leads_to_each_body_in_two_old_parts() {
     let wanted = Vec::from_iter((20..30).map(|height| (Height(height), None)));
     let found = Tables::new(scratch.archive.clone(), lineage()).bodies(&wanted);
     assert!(found.into_iter().map(Result::unwrap).eq(bodies.iter().map(encode)));
-    assert!(scratch.catalog().looks_whole(Kind::Bodies, end_of(2), 20..30).unwrap());
 }
 
 #[test]

@@ -126,11 +126,10 @@ fn writers_that_race_write_the_same_parts() {
     let parts = scratch.parts(1, "bodies");
     assert!(read(&scratch.archive).unwrap() == whole(len) && parts.len() == 4);
 
-    let looks_whole = || scratch.catalog().looks_whole(Kind::Bodies, end_of(1), 10..20).unwrap();
     fs::remove_file(&parts[1]).unwrap();
-    assert!(!looks_whole() && read(&scratch.archive).unwrap().len() == 3);
+    assert_eq!(read(&scratch.archive).unwrap().len(), 3);
     fill(&scratch.archive, 10..20, len);
-    assert!(looks_whole() && scratch.parts(1, "bodies") == parts);
+    assert!(read(&scratch.archive).unwrap() == whole(len) && scratch.parts(1, "bodies") == parts);
 }
 
 #[test]

@@ -1,11 +1,11 @@
 use std::fs;
 use std::path::Path;
 
-use keyturn_archive::Location;
+use keyturn_archive::{Archive, Kind, Location, checked};
 use keyturn_audit::Depth::{All, Certificates, Seals, Transfers};
 use keyturn_audit::Problem::{Bad, Missing};
 use keyturn_audit::{ArchiveSource, Claimant, Depth, Options, Part, Report, Stretch, audit, join};
-use keyturn_chain::{Amount, Checkpoint, Height};
+use keyturn_chain::{Amount, Checkpoint, Height, encode};
 
 use crate::support::{Exported, Network, verdict};
 
@@ -116,6 +116,25 @@ fn a_false_snapshot_fails_the_range_that_starts_from_it() {
             assert!(report.to_string().contains("the snapshot at height 21"), "{report}");
         }
     }
+}
+
+/// A node of release 0.5.0 could take a good part for damaged, and add a false one that is read first.
+#[test]
+fn a_false_part_beside_the_true_one_fails_no_range() {
+    let network = Network::new(LAST.0);
+    let (archive, other) = (network.export(), &network.snapshots[2].1);
+    let location = Location::Directory(archive.dir.path().into());
+    let block = Checkpoint::of(&network.blocks[20].header);
+    let supply = checked(|_| Ok(Some(encode(&other[1]))));
+    let check = &mut |_, bytes: &[u8]| match bytes == encode(&other[1]) {
+        true => Ok(()),
+        false => Err(std::io::ErrorKind::InvalidData.into()),
+    };
+    let opened = Archive::open(&location, &archive.genesis).unwrap();
+    opened.fill((Kind::Snapshots, &[block]), [1], supply, check).unwrap();
+    let mut series = opened.series(Kind::Snapshots, block.height, &[block]).unwrap();
+    assert_eq!(series.get(1, &mut |_, _| Ok(())).unwrap().unwrap(), encode(&other[1]));
+    assert_eq!(verdict(&between(&archive, Transfers, 22, LAST.0)), None);
 }
 
 #[test]

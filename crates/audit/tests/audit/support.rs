@@ -7,10 +7,10 @@ use keyturn_audit::{ArchiveSource, Depth, Options, Problem, Report, audit};
 use keyturn_chain::{
     AccountId, Action, Amount, Ballot, Body, Certificate, Checkpoint, Founder, Genesis, Header,
     HeaderRun, Height, History, Order, Reference, Round, Statement, ValidatorId, Vote, Weight,
-    encode,
+    decode, encode,
 };
 use keyturn_crypto::{Hash, ProtocolVersion, Scheme, SecretKey, Signer};
-use keyturn_ledger::{Batch, Bundle, PreVerified, State, allocation};
+use keyturn_ledger::{Batch, Bundle, Manifest, PreVerified, State, allocation};
 use keyturn_storage::{MemoryLog, ReferenceLog};
 use keyturn_store::Preamble;
 use tempfile::{TempDir, tempdir};
@@ -136,9 +136,15 @@ impl Network {
         for &(height, ref parts) in &self.snapshots {
             let header = self.blocks.iter().map(|it| &it.header).find(|it| it.height == height);
             let block = Checkpoint { height, hash: header.map_or(archive.network(), Header::hash) };
-            let supply = checked(|key| Ok(parts.get(key as usize).map(encode)));
-            let parts = (supply, Some(&self.log as _));
-            assert!(archive.copy_snapshot(block, parts, &mut |_, _| Ok(())).unwrap());
+            // These may be false, which `copy_snapshot` would refuse.
+            for keys in [1..parts.len() as u64, 0..1] {
+                let supply = checked(|key| Ok(parts.get(key as usize).map(encode)));
+                archive
+                    .fill((Kind::Snapshots, &[block]), keys, supply, &mut |_, _| Ok(()))
+                    .unwrap();
+            }
+            let manifest: Manifest = decode(&parts[0]).unwrap();
+            archive.put_log(&self.log, manifest.log().map_or(0, |it| it.frontier.size())).unwrap();
         }
         for (run, blocks) in self.runs() {
             let (from, last) = (blocks[0].header.height.0, RunId::of(archive.epochs(), &run).last);

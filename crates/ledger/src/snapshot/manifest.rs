@@ -16,7 +16,7 @@ use super::SnapshotError;
 use crate::accounts::{Entry, KeyWidths, Record, STRETCH_ACCOUNTS, Subtree, allocation_root};
 use crate::clock::Clock;
 use crate::holds::SlotChunks;
-use crate::references::{MAX_RUN, RunDigest, Span};
+use crate::references::{MAX_RUN, Run, RunDigest, Span};
 use crate::registers::RegisterChunks;
 use crate::{Log, State, assets};
 use keyturn_governance::KeyChunk;
@@ -172,16 +172,36 @@ impl Manifest {
         if is_right { Ok(()) } else { Err(SnapshotError::Manifest) }
     }
 
-    /// Checks a chunk of accounts, for a caller that only passes it on.
-    pub fn check_accounts(&self, index: u32, chunk: &[u8]) -> Result<(), SnapshotError> {
-        let found = self.account_chunks().zip(&self.subtrees).nth(index as usize);
-        let (subtree, root) = found.ok_or(SnapshotError::NoSuchChunk(index))?;
-        let records: Vec<Record> = decode(chunk)?;
-        let leaves = Vec::from_iter(
-            self.key_widths.leaves(subtree.accounts.start, records.iter().map(Entry::Whole)),
-        );
-        let is_right = Tree::of(&leaves).root == *root;
+    /// Checks a chunk, for a caller that only passes it on.
+    pub fn check_chunk(&self, index: u32, chunk: &[u8]) -> Result<(), SnapshotError> {
+        let (runs, keys) = (self.run_chunks(), self.key_chunks());
+        let (holds, registers) = (&self.point.books.holds, &self.point.registers);
+        let first_runs = self.subtrees.len();
+        let first_keys = first_runs + runs.len();
+        let first_holds = first_keys + keys.len();
+        let first_registers = first_holds + holds.count();
+        let is_right = match index as usize {
+            at if at < first_runs => self.has_accounts(at, &decode::<Vec<Record>>(chunk)?),
+            at if at < first_keys => {
+                Run::checked(&self.runs[runs[at - first_runs].clone()], chunk).is_some()
+            }
+            at if at < first_holds => {
+                keys[at - first_keys].check(&decode::<Vec<Hash>>(chunk)?).is_some()
+            }
+            at if at < first_registers => holds.check(at - first_holds, chunk).is_some(),
+            at if at < first_registers + self.register_chunks() => {
+                registers.as_ref().and_then(|it| it.check(at - first_registers, chunk)).is_some()
+            }
+            _ => return Err(SnapshotError::NoSuchChunk(index)),
+        };
         if is_right { Ok(()) } else { Err(SnapshotError::Chunk(index)) }
+    }
+
+    fn has_accounts(&self, at: usize, records: &[Record]) -> bool {
+        self.account_chunks().nth(at).is_some_and(|Subtree { accounts, .. }| {
+            let leaves = self.key_widths.leaves(accounts.start, records.iter().map(Entry::Whole));
+            Tree::of(&Vec::from_iter(leaves)).root == self.subtrees[at]
+        })
     }
 
     pub(super) fn summary(&self) -> Option<StateSummary> {

@@ -262,7 +262,7 @@ impl Backfill {
             return Ok(Worth::Stale);
         }
         let accounts = if let Some(accounts) = &mut self.accounts {
-            accounts.manifest.check_accounts(accounts.chunks, part)?;
+            accounts.manifest.check_chunk(accounts.chunks, part)?;
             accounts.chunks += 1;
             accounts
         } else {
