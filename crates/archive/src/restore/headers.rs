@@ -157,8 +157,10 @@ impl Walk<'_> {
         if let Some((anchor, last)) = self.trusted.anchor.as_ref().zip(last) {
             ensure!(
                 last.height >= anchor.block().height || last.committee == anchor.committee.hash(),
-                "the archive ends at block {}, before this node's anchor {}, so nothing shows that it \
-                 holds the same history. Restore from a later archive, or start the node as it is",
+                "the archive ends at block {0}, before this node's anchor {1}, so nothing shows that it \
+                 holds the same history. Restore from a later archive, or start the node as it is. If \
+                 no node or archive has the later blocks, and all operators give them up, first run \
+                 `keyturn node --give-up-above {0}`",
                 last.height,
                 store.anchor_name()
             );

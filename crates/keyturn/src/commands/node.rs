@@ -59,6 +59,9 @@ fn give_up_above(home: &Home, last: Height) -> Result<Report> {
     if is_later {
         std::fs::rename(checkpoint.path(), checkpoint.path().with_added_extension("given-up"))?;
     }
-    let text = format!("The chain ends at block {last}. The rest is in {}", aside.display());
+    let text = format!(
+        "The node has no block above {last}. What it had of them is in {}",
+        aside.display()
+    );
     Ok(Report::new(&json!({"height": last, "set_aside": aside.display().to_string()}), text))
 }

@@ -2,9 +2,10 @@
 //!
 //! A key is erased only if a committee held it, and a later one, which has committed a block, does
 //! not. Both are verified. Until that block, the handover may have to be decided again under the old
-//! key. And a key that no committee has held may be on its way to one, in a message or a request.
+//! key. So it may after a restore, until the node's archive has that block. And a key that no committee
+//! has held may be on its way to one, in a message or a request.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use keyturn_chain::control::view::GovernanceView;
 use keyturn_chain::{Checkpoints, Committee, Height};
@@ -48,12 +49,27 @@ impl OperatorClient {
         }
         if !spent.is_empty() {
             let (present, past) = self.verified_uses(&spent, view.height).await?;
-            for (uses, is_kept, why) in [
-                (present, true, "is still needed: a verified committee holds it"),
-                (past, false, NEVER_SERVED),
-            ] {
-                let stays = |file: &mut KeyFile| uses.contains(&fingerprint(file)) == is_kept;
-                kept.extend(spent.extract_if(.., stays).map(|file| (file, why.to_owned())));
+            let archived = self.link.status().await?.archived;
+            for file in std::mem::take(&mut spent) {
+                let why = match (past.get(&fingerprint(&file)), archived) {
+                    _ if present.contains(&fingerprint(&file)) => {
+                        "is still needed: a verified committee holds it".to_owned()
+                    }
+                    (None, _) => NEVER_SERVED.to_owned(),
+                    (Some(&end), Some(archived)) if archived < end => format!(
+                        "must stay, since a restore from the node's archive, which ends at block \
+                         {archived}, would need it. Try again once the archive has block {end}"
+                    ),
+                    (Some(end), _) => {
+                        progress(format_args!(
+                            "A backup of the chain that ends before block {end} cannot go on without {}",
+                            file.path.display()
+                        ));
+                        spent.push(file);
+                        continue;
+                    }
+                };
+                kept.push((file, why));
             }
         }
 
@@ -61,9 +77,8 @@ impl OperatorClient {
         if spent.is_empty() && !kept.is_empty() {
             return Err(failure(REFUSED, Vec::from_iter(kept.iter().map(line)).join(". ")));
         }
-        kept.iter().filter(|(_, why)| [NO_OWNER, NEVER_SERVED].contains(&&**why)).for_each(|it| {
-            progress(line(it));
-        });
+        let is_in_use = |why: &str| why.starts_with("is still needed");
+        kept.iter().filter(|(_, why)| !is_in_use(why)).for_each(|it| progress(line(it)));
         for file in &spent {
             if self.keys.erase(file)? == Erased::OneName {
                 let name = file.path.display();
@@ -74,12 +89,12 @@ impl OperatorClient {
     }
 
     /// The fingerprints of those of `files` that a committee holds, from that of a block above
-    /// `height` on, and of those that an earlier committee held.
+    /// `height` on, and of those that an earlier committee held, each with the first block after that.
     async fn verified_uses(
         &self,
         files: &[KeyFile],
         height: Height,
-    ) -> Result<(HashSet<Hash>, HashSet<Hash>)> {
+    ) -> Result<(HashSet<Hash>, HashMap<Hash, Height>)> {
         let light = self.light()?;
         let mut committee = loop {
             let tip = light.tip().await?.height;
@@ -99,13 +114,19 @@ impl OperatorClient {
         let schedule = light.schedule();
         let later = schedule.committees().iter().filter(|it| it.number >= committee.number);
         let present = HashSet::from_iter(later.flat_map(|committee| held_by(committee)));
-        let mut past = HashSet::new();
-        let is_open = |past: &HashSet<Hash>| {
-            files.iter().map(fingerprint).any(|it| !present.contains(&it) && !past.contains(&it))
+        let mut past = HashMap::new();
+        let is_open = |past: &HashMap<Hash, Height>| {
+            files
+                .iter()
+                .map(fingerprint)
+                .any(|it| !present.contains(&it) && !past.contains_key(&it))
         };
         while committee.number > 0 && is_open(&past) {
+            let end = committee.first_height;
             committee = self.committee_before(&light, &committee).await?;
-            past.extend(held_by(&committee));
+            for key in held_by(&committee) {
+                past.entry(key).or_insert(end);
+            }
         }
         Ok((present, past))
     }

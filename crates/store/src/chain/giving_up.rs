@@ -46,7 +46,12 @@ impl ChainStore {
         last: Height,
     ) -> io::Result<PathBuf> {
         let (store, epochs) = (Self::open_in_home(home, data, genesis)?, genesis.epochs());
-        store.require_end_at(last)?;
+        let later_anchor = store.anchor()?.filter(|it| it.header.height > last);
+        let later_anchor = later_anchor.map(|_| store.0.anchor.file.path().to_owned());
+        // A node that has lost all its blocks has only its anchor to give up, and is then restored.
+        let is_wiped = store.extent().headers == Height::GENESIS && later_anchor.is_some();
+        let last =
+            if is_wiped { Height::GENESIS } else { store.require_end_at(last).map(|()| last)? };
         let open = epochs.of(last.next());
         let first = epochs.first_header(open);
         let mut open_headers = None;
@@ -55,8 +60,6 @@ impl ChainStore {
             open_headers = Some((HEADERS_BIT | last.0, frame));
         }
         let committee = store.0.handovers.number_at(last.next()).expect("the chain has no gap");
-        let later_anchor = store.anchor()?.filter(|it| it.header.height > last);
-        let later_anchor = later_anchor.map(|_| store.0.anchor.file.path().to_owned());
         drop(store);
 
         let _lock = durable::lock(data)?;

@@ -1,5 +1,6 @@
 //! Real nodes that keep their history in an archive.
 
+mod backups;
 mod behind;
 mod bucket;
 mod damage;

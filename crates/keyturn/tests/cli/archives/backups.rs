@@ -1,0 +1,68 @@
+//! A backup that a tool calls good can be restored.
+
+use super::*;
+use crate::support::{height, reason, resume};
+
+#[test]
+fn an_export_mends_every_part_that_it_counts() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { keep_certificates: true, ..quick(1) });
+    sandbox.ok(&format!("{PAY} first"));
+    until("two epochs are over", || height(&net, 0) > 20);
+    let export = format!("export --archive copy --to 19 --node {}", net.node(0).unwrap().url());
+    let (whole, audit) = (sandbox.ok(&export), "audit --genesis net/genesis.json --archive copy");
+    let cut: fn(&std::path::Path) = |path| fs::write(path, &fs::read(path).unwrap()[..90]).unwrap();
+    for (kind, harm) in
+        ["bodies", "certificates"].into_iter().flat_map(|it| [(it, cut), (it, spoil)])
+    {
+        objects::all(&sandbox, "copy", kind).iter().for_each(|(_, path)| harm(path));
+        assert_eq!(sandbox.run(&format!("{audit} --depth all")).0, 1);
+        assert_eq!(sandbox.ok(&export)["bodies"], whole["bodies"]);
+        sandbox.ok(&format!("{audit} --depth all"));
+    }
+}
+
+#[test]
+fn a_key_stays_until_the_archive_has_a_block_that_no_longer_needs_it() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { archive: Some(directory(&sandbox)), ..quick(1) });
+    let node = net.node(0).unwrap();
+    await_status(&node, "an epoch is archived", |now| now.archived > Some(Height(0)));
+    fs::rename(sandbox.path("history"), sandbox.path("away")).unwrap();
+    sandbox.ok("key rotate --home net/node0 --scheme ed25519 --wait");
+    await_status(&node, "it tells of its archive", |now| now.archive_trouble.is_some());
+    let retire = "key retire --home net/node0 --scheme ed25519";
+    let refusal = sandbox.fails("refused", retire);
+    assert!(refusal.contains("a restore from the node's archive"), "{refusal}");
+
+    net.stop(&[0]).unwrap();
+    let _ = fs::remove_dir_all(sandbox.path("history"));
+    fs::rename(sandbox.path("away"), sandbox.path("history")).unwrap();
+    net.start(&[0]).unwrap();
+    let tip = await_status(&node, "it votes", |now| now.voting).height;
+    await_status(&node, "that is archived", |now| now.archived > Some(tip));
+    sandbox.ok(retire);
+}
+
+#[test]
+fn a_wiped_network_goes_back_to_an_export_from_before_a_change_of_keys() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    until("two epochs are over", || height(&net, 0) > 20);
+    sandbox.ok(&format!("export --archive copy --to 19 --node {}", net.node(0).unwrap().url()));
+    sandbox.ok("key rotate --home net/node0 --scheme ed25519 --wait");
+    wait_blocks(&net, 0, 25);
+    net.kill(&[0]).unwrap();
+    fs::remove_dir_all(net.home(0).data_dir()).unwrap();
+
+    let restore = "restore --home net/node0 --archive copy";
+    let refusal = sandbox.run(restore).1["error"]["message"].to_string();
+    assert!(refusal.contains("--give-up-above 19"), "{refusal}");
+    sandbox.ok("node --home net/node0 --give-up-above 19");
+    assert_eq!(sandbox.ok(restore)["height"], 19);
+    net.start(&[0]).unwrap();
+    until("it is held back", || reason(&net, 0).is_some_and(|it| it.starts_with("held back")));
+    until("it has its state", || height(&net, 0) == 19);
+    sandbox.ok(&resume(&net, 0));
+    wait_blocks(&net, 0, 3);
+}
