@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use keyturn_chain::{Committee, ValidatorId};
 
-use super::tuning::{CLOCK_SPREAD, CLOCK_STEP, RETELL_CLOCK_EVERY, TELL_CLOCK_EVERY, ms};
+use super::tuning::{
+    CLOCK_LEAD, CLOCK_SPREAD, CLOCK_STEP, RETELL_CLOCK_EVERY, TELL_CLOCK_EVERY, ms,
+};
 use crate::effects::{EVERYONE, Effects, to};
 use crate::executor::Now;
 use crate::{Consensus, To};
@@ -80,16 +82,20 @@ impl Clocks {
         }
     }
 
-    /// A delay can only make a clock look slow. So one that does counts only by a timely answer.
+    /// A delay can only make a clock look slow. So one that does is asked again, and one that disagrees
+    /// counts only by a timely answer.
     fn take_untimed(&mut self, fx: &mut Effects) {
         for (peer, clock) in std::mem::take(&mut self.untimed) {
             self.weighed_in = None;
-            if clock > self.own || clock.is_within(CLOCK_SPREAD, self.own) {
+            let is_behind = |span| clock < self.own && !clock.is_within(span, self.own);
+            if !is_behind(CLOCK_SPREAD) {
                 self.peers.insert(peer, clock);
-                continue;
-            }
-            if self.peers.get(&peer).is_some_and(|held| !held.is_within(CLOCK_SPREAD, clock)) {
+            } else if self.peers.get(&peer).is_some_and(|held| !held.is_within(CLOCK_SPREAD, clock))
+            {
                 self.peers.remove(&peer);
+            }
+            if !is_behind(CLOCK_LEAD) {
+                continue;
             }
             fx.send(to(peer), Consensus::AskClock { asked_ms: fx.now.as_millis() as u64 });
         }
@@ -138,8 +144,14 @@ impl Clocks {
         }
     }
 
-    /// What a leader adds to its own clock: nothing, unless the others show that to be wrong.
-    pub fn correction_ms(&self) -> i64 {
+    /// What a leader adds to its own clock: its correction, or less if that leads the common time.
+    pub fn proposed_ms(&self) -> i64 {
+        let most = self.common.map(|it| it.0 - self.own.0 + CLOCK_LEAD.as_millis() as i128);
+        most.and_then(|it| it.try_into().ok()).unwrap_or(i64::MAX).min(self.correction_ms())
+    }
+
+    /// Nothing, unless the others show its own clock to be wrong.
+    fn correction_ms(&self) -> i64 {
         let common = self.common.filter(|common| !common.is_within(CLOCK_SPREAD, self.own));
         common.and_then(|common| (common.0 - self.own.0).try_into().ok()).unwrap_or(0)
     }

@@ -56,7 +56,7 @@ impl Calendar<'_> {
         if turn.is_some_and(is_in_doubt) || self.clocks.are_in_disarray() {
             Dating::Earliest
         } else {
-            Dating::Clock(self.clocks.correction_ms())
+            Dating::Clock(self.clocks.proposed_ms())
         }
     }
 

@@ -172,6 +172,9 @@ pub const CLOCK_STEP: Duration = ms(1000);
 pub const RETELL_CLOCK_EVERY: Duration = ms(1000);
 /// Clocks that are this close agree. It covers a message's way, and a machine with no time service.
 pub const CLOCK_SPREAD: Duration = ms(10_000);
+/// How far above the common time a leader proposes. The time never falls, so one fast leader would
+/// otherwise pass every credit transfer's deadline. It covers a message's way.
+pub const CLOCK_LEAD: Duration = ms(1000);
 /// How far off a voter lets a leader's clock be: twice what an honest leader allows itself.
 pub const CLOCK_SLACK: Duration = CLOCK_SPREAD.saturating_mul(2);
 

@@ -77,6 +77,20 @@ fn wrong_clocks_that_hear_the_common_time_cost_no_round() {
     assert!(error(&network) < seconds(1));
 }
 
+/// A credit transfer has seven seconds, and the time never falls.
+#[test]
+fn one_clock_that_is_some_seconds_off_moves_the_time_by_about_one() {
+    for offset_ms in [2_000, 7_000, 9_000, 19_000, 3_600_000, -9_000, -3_600_000] {
+        let mut network = started(4, &[]);
+        network.set_wall_clocks(3, offset_ms);
+        for height in (9..50).map(Height) {
+            network.run_until(height);
+            let lead_ms = network.header_at(height).time_ms as i64 - network.wall_ms() as i64;
+            assert!((-2_500..=1_000).contains(&lead_ms), "{lead_ms} at {height}, by {offset_ms}");
+        }
+    }
+}
+
 #[test]
 fn clocks_that_all_differ_stop_neither_blocks_nor_payments() {
     let mut network = started(4, &[DAY_MS, 2 * DAY_MS, 3 * DAY_MS, -DAY_MS]);
