@@ -1,5 +1,7 @@
 //! The time in which a transaction may be paid.
 
+use jiff::fmt::temporal::Pieces;
+use jiff::tz::Offset;
 use jiff::{Timestamp, ZonedDateTime, civil};
 
 use crate::report::{Code, Fault};
@@ -19,20 +21,29 @@ pub(crate) fn require(
     fields: &Fields,
 ) -> Result<Option<Deadline>, Fault> {
     let refuse = |cause: String| Err(Code::WrongDate.because(cause));
-    let today = now.date();
-    let days = [header, fields].into_iter().filter_map(|it| it.get("IntrBkSttlmDt")).map(day);
+    let days = [header, fields].into_iter().filter_map(|it| it.get("IntrBkSttlmDt")).map(Day::of);
     let Some(days) = days.collect::<Option<Vec<_>>>() else {
         return refuse("IntrBkSttlmDt is no day".to_owned());
     };
-    let day = days.into_iter().max().unwrap_or(today);
-    if day > today {
-        return refuse(format!("it is due on {day}, and today is {today}"));
+    let day = days.into_iter().max_by_key(|it| (it.date, it.zone));
+    let clocks = ["FrTm", "TillTm", "RjctTm"].map(|it| fields.get(&format!("SttlmTmReq/{it}")));
+    if let Some(Day { date, zone }) = day {
+        // With no offset of its own, it has begun once it has here or where its times are.
+        let others = clocks.iter().flatten().map(|it| split_zone(it).1).filter(|_| zone.is_empty());
+        if !others.chain([zone]).filter_map(|zone| today(zone, now)).any(|today| date <= today) {
+            return refuse(format!("it is due on {date}{zone}, which has not begun"));
+        }
     }
-    let on_day = |path| fields.get(path).map(|clock| format!("{day}T{clock}"));
+    let [from, till, reject] = clocks.map(|text| {
+        let (clock, zone) = split_zone(text?);
+        let zone = day.filter(|_| zone.is_empty()).map_or(zone, |day| day.zone);
+        let date = day.map(|day| day.date).or(today(zone, now)).unwrap_or(now.date());
+        Some(format!("{date}T{clock}{zone}"))
+    });
     let bounds = [
-        ("FrTm", on_day("SttlmTmReq/FrTm")),
-        ("TillTm", on_day("SttlmTmReq/TillTm")),
-        ("RjctTm", on_day("SttlmTmReq/RjctTm")),
+        ("FrTm", from),
+        ("TillTm", till),
+        ("RjctTm", reject),
         ("XpryDtTm", header.get("XpryDtTm").map(str::to_owned)),
         ("XpryDtTm", fields.get("AddtlDtTm/XpryDtTm").map(str::to_owned)),
     ];
@@ -53,19 +64,44 @@ pub(crate) fn require(
     }
 }
 
-/// An `xs:date`, whose zone is not counted.
-fn day(text: &str) -> Option<civil::Date> {
-    let (day, zone) = text.split_at_checked("2027-01-31".len())?;
-    day.parse().ok().filter(|_| zone.is_empty() || zone.starts_with(ZONE_STARTS))
+/// An `xs:date`.
+#[derive(Clone, Copy)]
+struct Day<'a> {
+    date: civil::Date,
+    /// Its offset as it is written, if it has one.
+    zone: &'a str,
 }
 
-const ZONE_STARTS: [char; 3] = ['Z', '+', '-'];
+impl<'a> Day<'a> {
+    fn of(text: &'a str) -> Option<Self> {
+        let (date, zone) = text.split_at_checked("2027-01-31".len())?;
+        let is_zone = zone.is_empty() || offset(zone).is_some();
+        is_zone.then_some(Self { date: date.parse().ok()?, zone })
+    }
+}
+
+fn split_zone(time: &str) -> (&str, &str) {
+    time.split_at(time.find(['Z', '+', '-']).unwrap_or(time.len()))
+}
+
+fn offset(zone: &str) -> Option<Offset> {
+    let text = format!("2000-01-01T00:00{zone}");
+    Pieces::parse(&text).ok()?.to_numeric_offset()
+}
+
+/// The date at an offset, or with none in the zone of `now`.
+fn today(zone: &str, now: &ZonedDateTime) -> Option<civil::Date> {
+    match zone {
+        "" => Some(now.date()),
+        _ => Some(offset(zone)?.to_datetime(now.timestamp()).date()),
+    }
+}
 
 /// An `xs:dateTime`, which is in the zone of `now` unless it has its own. Unlike the library's
 /// times, it may be 24:00:00, and have over nine decimals.
 pub(crate) fn moment(text: &str, now: &ZonedDateTime) -> Option<Timestamp> {
     let (day, rest) = text.split_once('T')?;
-    let (clock, zone) = rest.split_at(rest.find(ZONE_STARTS).unwrap_or(rest.len()));
+    let (clock, zone) = split_zone(rest);
     let day = day.parse::<civil::Date>().ok()?;
     let text = match clock.strip_prefix("24:00:00").map(|it| it.trim_matches(['.', '0'])) {
         Some("") => format!("{}T00:00:00{zone}", day.tomorrow().ok()?),

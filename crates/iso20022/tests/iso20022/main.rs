@@ -6,6 +6,7 @@ mod planning;
 mod reading;
 mod resends;
 mod schemas;
+mod zones;
 
 use keyturn_chain::{AccountId, Action, Amount, Height, Outcome, TransferId};
 use keyturn_crypto::{MemberSecret, ProtocolVersion};
