@@ -310,19 +310,20 @@ impl Dialer {
     }
 
     /// Notes a validator that dialled in and listens at `address`, which then needs no dialling.
-    /// That is only a claim, so it never displaces a process that is still linked. Returns the
-    /// targets that it covers.
+    /// That is only a claim, so it never displaces a process that is still linked, and never stands
+    /// for one of the `keepers`. Returns the targets that it covers.
     pub fn claimed(
         &mut self,
         address: SocketAddr,
         (validator, instance): (ValidatorId, Instance),
+        keepers: &[PeerAddress],
         is_linked: impl Fn(Instance) -> bool,
     ) -> Vec<TargetId> {
         let (mut covered, mut has_healed) = (Vec::new(), false);
         for (&id, target) in self.targets.iter_mut().filter(|it| it.1.resolved.contains(&address)) {
             // Validators behind one public address can listen on the same inner port.
-            let is_anothers =
-                matches!(target.origin, Origin::Announced(other) if other != validator);
+            let is_anothers = keepers.contains(&target.address)
+                || matches!(target.origin, Origin::Announced(other) if other != validator);
             if !is_anothers && !matches!(target.found, Found::Process(found) if is_linked(found)) {
                 covered.push(id);
                 has_healed |= target.note(Found::Process(instance));

@@ -47,6 +47,21 @@ fn a_keeper_of_another_history_lets_nobody_prune() {
     });
 }
 
+/// Behind one public address, a validator and a keeper can listen on the same inner port.
+#[test]
+fn a_validator_that_calls_from_a_keepers_address_is_not_taken_for_it() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.stopped_network(&quick(2));
+    let [mut own, mut neighbour] = [0, 1].map(|it| net.home(it).config().unwrap());
+    (own.peers, own.keepers) = (Vec::new(), vec![neighbour.p2p.into()]);
+    neighbour.p2p.set_ip([127, 0, 0, 2].into());
+    net.home(0).write_config(&own).and(net.home(1).write_config(&neighbour)).unwrap();
+    crate::support::start_until_voting(&net);
+    wait_for_many_answers(&net);
+    wait_blocks(&net, 0, 50);
+    assert_eq!(status(&net.node(0).unwrap()).unwrap().earliest.certificates, Height(1));
+}
+
 #[test]
 fn a_lone_keeper_that_loses_its_disk_costs_no_history() {
     let sandbox = Sandbox::new();
