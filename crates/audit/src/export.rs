@@ -74,15 +74,18 @@ pub fn export(
     if end == Height::GENESIS {
         return Ok(Exported::default());
     }
-    // An epoch's last block may call for a committee, without which no node can take that epoch.
-    let reached = epochs.of(epochs.last(last).min(node.head()).next());
+    // The node's newest epoch grows meanwhile, and its last block may call for a committee, without which
+    // no node can take that epoch. So its headers are read before the handovers.
+    let newest = run_of(node, last)?;
+    let reached = epochs.of(RunId::of(epochs, &newest).last.height.next());
     let schedule = export_handovers(node, (&catalog, genesis), first..=reached)?;
+    let run_of = |epoch| if epoch == last { Ok(newest.clone()) } else { run_of(node, epoch) };
     let meter = Meter::new(end.since(epochs.start(first)), progress);
     let export_window = |start: u64| {
         let window = start..(start + WINDOW_EPOCHS).min(last + 1);
         let each = window
             .into_par_iter()
-            .map(|epoch| export_epoch(node, (&catalog, &schedule), selection, epoch));
+            .map(|epoch| export_epoch((node, &run_of), (&catalog, &schedule), selection, epoch));
         let exported = each.sum::<io::Result<Exported>>()?;
         meter.count(exported.headers);
         Ok(exported)
@@ -158,7 +161,7 @@ fn export_handovers(
 }
 
 fn export_epoch(
-    node: &NodeSource,
+    (node, run_of): (&NodeSource, &impl Fn(u64) -> io::Result<HeaderRun>),
     (catalog, schedule): (&Catalog, &Schedule),
     selection: &Selection,
     epoch: u64,
@@ -171,7 +174,7 @@ fn export_epoch(
             (held, node.head())
         }
         _ => {
-            let (run, what) = (run_of(node, epoch)?, format_args!("the node's epoch {epoch}"));
+            let (run, what) = (run_of(epoch)?, format_args!("the node's epoch {epoch}"));
             run.verify(schedule).map_err(|it| io::Error::other(Fault::from(it).of(what)))?;
             (run, epochs.last(epoch))
         }

@@ -1,6 +1,7 @@
 //! A backup that a tool calls good can be restored.
 
 use super::*;
+use crate::relay::{Fault, Relay};
 use crate::support::{height, reason, resume};
 
 #[test]
@@ -20,6 +21,25 @@ fn an_export_mends_every_part_that_it_counts() {
         assert_eq!(sandbox.ok(&export)["bodies"], whole["bodies"]);
         sandbox.ok(&format!("{audit} --depth all"));
     }
+}
+
+/// The node's status is from just before the end of an epoch that ends with a handover.
+#[test]
+fn an_export_that_an_epochs_end_overtakes_restores_whole() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    sandbox.ok("localnet migrate --dir net --suite hybrid");
+    let last = sandbox.ok("light")["eras"][1]["from_height"].as_u64().unwrap() - 1;
+    let earlier = Fault::Edit(std::sync::Arc::new(move |bytes| {
+        let mut status: Status = serde_json::from_slice(&bytes).unwrap();
+        (status.height, status.headers) = (Height(last - 2), Height(last - 2));
+        serde_json::to_vec(&status).unwrap()
+    }));
+    let slow = Relay::new(net.node(0).unwrap().url(), "/v1/status", earlier);
+    assert_eq!(sandbox.ok(&format!("export --archive copy --node {}", slow.url))["headers"], last);
+    sandbox.ok("init --home new --genesis net/genesis.json");
+    let restored = sandbox.ok("restore --home new --archive copy");
+    assert_eq!((&restored["height"], &restored["left_out"]), (&json!(last), &json!(0)));
 }
 
 #[test]
