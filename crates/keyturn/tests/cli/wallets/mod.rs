@@ -14,6 +14,7 @@ mod killed;
 mod lasting;
 mod many_receivers;
 mod member;
+mod old_cursors;
 mod old_records;
 mod old_versions;
 mod open_drafts;

@@ -79,6 +79,9 @@ struct Saved {
     cursor: Cursor,
     /// The length of `--out` up to the cursor. Any more was written by a run that then crashed.
     out_bytes: u64,
+    /// The lines that release 0.4 printed last, and would have printed again.
+    #[serde(default, skip_serializing)]
+    in_doubt: Option<String>,
 }
 
 /// Where the lines go.
@@ -231,8 +234,18 @@ impl Args {
             if saved.cursor.account != id {
                 return Err(Error::OtherCursor).context(cursor.to_string());
             }
-            if self.after.is_none() {
-                return Ok(saved);
+            match (&self.after, &saved.in_doubt) {
+                (None, None) => return Ok(saved),
+                (None, Some(_)) => {
+                    let cause = format!(
+                        "an earlier release printed the lines in the field `in_doubt` of {cursor}, and \
+                         their reader may not have booked them. Book those that it lacks, and then \
+                         start a new cursor with --from {}",
+                        saved.cursor.next
+                    );
+                    return Err(failure(BAD_INPUT, cause));
+                }
+                (Some(_), _) => {}
             }
         }
         if let Out::File(lines) = out
@@ -258,7 +271,7 @@ impl Args {
             (None, Start::Now) => light.cursor_now(id).await?,
         };
         lock.clear()?;
-        let saved = Saved { cursor: start, out_bytes: 0 };
+        let saved = Saved { cursor: start, out_bytes: 0, in_doubt: None };
         saved.write(cursor).map(|()| saved)
     }
 
