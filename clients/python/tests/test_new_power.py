@@ -178,13 +178,15 @@ def test_a_holder_whose_removal_restored_the_first_keys_does_not_come_back(
     assert unrefused(network, steps) == []
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True)
-def test_known_limit_keys_that_held_an_account_in_pruned_blocks_do_not_get_it_back(
+def test_keys_that_held_an_account_in_pruned_blocks_do_not_get_it_back(
     network, client, bank, tmp_path
 ):
     first, _ = handed_on_twice(client, bank, tmp_path)
     with network.client(transport=Gone()) as pruning, pytest.raises(KeyFileError, match="replace"):
         pruning.draft_rekey(bank, first.keys)
+    new = Wallet.create(tmp_path / "new", "classical")
+    with network.client(transport=Gone()) as pruning:
+        assert pruning.draft_rekey(bank, new.keys, never_held=True).rekey
 
 
 def test_an_account_of_a_further_asset_signs_with_the_wallet_that_it_was_given(

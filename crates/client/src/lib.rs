@@ -32,6 +32,7 @@ mod pool;
 mod received;
 mod record;
 mod reference;
+mod replaced;
 mod routes;
 mod submit;
 mod wallet;
@@ -53,5 +54,6 @@ pub use pay::{
 pub use payer::Payer;
 pub use received::Received;
 pub use record::Record;
+pub use replaced::{RESTART, require_unreplaced};
 pub use submit::{Answer, Client, Pending, Stages, Statistics};
-pub use wallet::{AccountFile, RESTART, Wallet, require_unreplaced};
+pub use wallet::{AccountFile, Wallet};

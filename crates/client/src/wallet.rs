@@ -3,33 +3,23 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
-use itertools::{Itertools, iproduct};
-use keyturn_api::ErrorCode;
+use itertools::Itertools;
 use keyturn_chain::{
-    Account, AccountId, AccountKind, Action, AssetCode, Format, Height, Outcome, Reference,
-    Rekeying, Role,
+    AccountId, AccountKind, Action, AssetCode, Format, Height, Reference, Rekeying,
 };
 use keyturn_crypto::{Hash, KeyError, Keyring, Keys, Owner, Rule, SecretKey, Signer, Suite};
 use keyturn_files::{FileError, KeyDir, Purpose, files, holds_keys, parse_key_name};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Duration, Instant, sleep};
 
 use crate::light::off_thread;
-use crate::{EarlierOrders, Error, Light, Notice, Passholder, Payer, Result, Search};
+use crate::{EarlierOrders, Error, Light, Passholder, Payer, Result, Search};
 
-const ACCOUNT_FILE: &str = "account.json";
+pub(crate) const ACCOUNT_FILE: &str = "account.json";
 /// An empty file. It shows that the wallet has made later keys, also if those are in a token.
 const REKEYED: &str = "rekeyed";
-const NEW_WALLET: &str = "Replaced keys get no new power: make a new wallet, and name that";
-/// How long a node that cannot answer is waited for.
-pub const RESTART: Duration = Duration::from_secs(10);
-/// Those of eight holders and their joint account, of both kinds, in four assets.
-const ACCOUNTS_AT_ONCE: usize = 72;
-/// The longest statement that is searched for former holders.
-const MOST_ENTRIES: u64 = 100_000;
+pub(crate) const NEW_WALLET: &str =
+    "Replaced keys get no new power: make a new wallet, and name that";
 const RESTORE: &str = "If it is damaged, restore it from a backup";
 
 /// The public file `account.json`: all that someone needs to open the account or to pay it.
@@ -81,7 +71,7 @@ impl AccountFile {
     }
 
     /// As [`Self::read`], for keys that are to get power over an account. The file has a wallet's
-    /// first keys, so this refuses a wallet that has made later ones. See also [`require_unreplaced`].
+    /// first keys, so this refuses a wallet that has made later ones. See also [`crate::require_unreplaced`].
     pub fn read_for_new_use(path: &Path) -> Result<Self> {
         let file = Self::read(path)?;
         let real = path.canonicalize().map_err(FileError::at(path))?;
@@ -328,136 +318,6 @@ impl Payer {
         let remedy = "restore the wallet's keys/ from a backup that is newer than its last rekey";
         let missing = |cause| Error::MissingKey(format!("{cause}; {remedy}"));
         Ok(Self::new(id, signer.map_err(missing)?))
-    }
-}
-
-/// Refuses an `owner` with a holder whom its own account, or that of `owner`, has since replaced. A copy
-/// of `account.json` does not show that, and the keys may have been replaced since they were stolen.
-pub async fn require_unreplaced(light: &Light, owner: &Owner) -> Result<()> {
-    let is_hidden = AtomicBool::new(false);
-    let check = async |(first, id): (Owner, AccountId)| {
-        let keeps_all = |now: &Owner| first.holders().iter().all(|it| now.holders().contains(it));
-        match patiently(light, id).await {
-            Ok((account, _)) if keeps_all(&account.keys) => Ok(()),
-            Ok(_) => Err(replaced_by(id)),
-            // A holder needs no account of its own.
-            Err(error) if error.api_code() == Some(ErrorCode::NotFound) => Ok(()),
-            Err(error) if error.is_not_permitted() => {
-                is_hidden.store(true, Relaxed);
-                Ok(())
-            }
-            Err(error) => Err(error),
-        }
-    };
-    let joint = owner.sole().is_none().then(|| owner.clone());
-    let holders = owner.holders().iter().cloned().map(Owner::from);
-    let accounts = match light.accounts_of(holders.chain(joint)).await {
-        Err(error) if error.is_not_permitted() => None,
-        accounts => Some(accounts?),
-    };
-    is_hidden.store(accounts.is_none(), Relaxed);
-    let accounts = stream::iter(accounts.unwrap_or_default());
-    accounts.map(Ok).try_for_each_concurrent(ACCOUNTS_AT_ONCE, check).await?;
-    if is_hidden.load(Relaxed) {
-        let doubt = "the network is closed, so only a validator or a reader can check that no \
-                     holder has replaced these keys. Ask each holder";
-        light.notify(Notice::Warning(doubt.to_owned()));
-    }
-    Ok(())
-}
-
-impl Light {
-    /// Every account that each of `owners` can have opened on this network.
-    async fn accounts_of(
-        &self,
-        owners: impl Iterator<Item = Owner>,
-    ) -> Result<Vec<(Owner, AccountId)>> {
-        let kinds = [AccountKind::Lasting, AccountKind::Dated];
-        let codes =
-            self.assets().await?.into_iter().skip(1).map(|it| it.terms.map(|terms| terms.code));
-        let account = |(owner, kind, asset)| {
-            let id = AccountId::in_asset(asset, kind, &owner);
-            (owner, id)
-        };
-        Ok(iproduct!(owners, kinds, codes.chain([None])).map(account).collect())
-    }
-
-    /// Refuses to give `account` back to a holder that it has replaced. Only its statement shows those,
-    /// and stolen keys must be removable without that. So a long or pruned one only brings a warning.
-    pub async fn require_no_former_holder(&self, account: &Account, new: &Owner) -> Result<()> {
-        let former = match self.owners(account).await {
-            Err(error) if error.is_pruned() => None,
-            owners => owners?,
-        };
-        let Some(former) = former else {
-            let doubt = "the statement is too long or pruned to show former holders, so see that \
-                         the new keys are none of those";
-            self.notify(Notice::Warning(doubt.to_owned()));
-            return Ok(());
-        };
-        let is_back = |it| new.holders().contains(it) && !account.keys.holders().contains(it);
-        if former.iter().flat_map(Owner::holders).any(is_back) {
-            return Err(replaced_by(account.posting.account));
-        }
-        Ok(())
-    }
-
-    /// All that orders have given `account`. `None` if its statement is too long to read.
-    async fn owners(&self, account: &Account) -> Result<Option<Vec<Owner>>> {
-        if account.posting.entries > MOST_ENTRIES {
-            return Ok(None);
-        }
-        let (id, mut owners) = (account.posting.account, Vec::new());
-        let entries = self.statement(id, Height::GENESIS, self.height()).await?.entries;
-        // The first entry is its opening, unless it is in the genesis.
-        for (place, entry) in entries.iter().enumerate() {
-            if entry.outcome == Outcome::Settled && (place == 0 || entry.role == Role::Rekeyer) {
-                match self.receipt(entry.transfer).await?.transfer.order.action {
-                    Action::Rekey { keys, .. } | Action::Claim { keys, .. } => owners.push(keys),
-                    Action::Open { keys, .. } if entry.role != Role::Opener => owners.push(keys),
-                    _ => {}
-                }
-            }
-        }
-        Ok(Some(owners))
-    }
-
-    /// As [`require_unreplaced`], for the opening of `account` with `keys`.
-    pub async fn require_fit_to_open(&self, account: AccountId, keys: &Owner) -> Result<()> {
-        // Sole keys that were replaced on this network have their account already.
-        if keys.sole().is_some() {
-            return Ok(());
-        }
-        match require_unreplaced(self, keys).await {
-            // An account that exists gets nothing new by an opening, which may be a repeat.
-            Err(_) if self.account(account).await.is_ok() => Ok(()),
-            checked => checked,
-        }
-    }
-}
-
-fn replaced_by(id: AccountId) -> Error {
-    let cause = format!("the account {id} has replaced these keys. {NEW_WALLET}");
-    FileError::at(Path::new(ACCOUNT_FILE))(cause).into()
-}
-
-/// The account `id`. One node of two is not believed on its absence, and the other gets time to
-/// come back.
-async fn patiently(light: &Light, id: AccountId) -> Result<(Account, Height)> {
-    let give_up = Instant::now() + RESTART;
-    loop {
-        match light.account(id).await {
-            Err(cause @ Error::Mixed { .. }) if light.pool().nodes.len() == 2 => {
-                if Instant::now() < give_up {
-                    sleep(RESTART / 100).await;
-                } else if cause.api_code() == Some(ErrorCode::NotFound) {
-                    return Err(Error::LoneDenial { account: id, cause: cause.into() });
-                } else {
-                    return Err(cause);
-                }
-            }
-            read => return read,
-        }
     }
 }
 

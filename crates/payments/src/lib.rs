@@ -7,6 +7,7 @@
 //! - [`terms`] are payments among several accounts that settle together.
 
 mod begun;
+mod claims;
 pub mod csv;
 pub mod drafts;
 mod duplicates;
@@ -21,6 +22,7 @@ pub mod period;
 mod run;
 pub mod terms;
 
+pub use claims::require_claimable;
 pub use error::{Error, Result};
 pub use forecast::{Forecast, Purpose, can_freeze, is_frozen, may_be_frozen};
 pub use holds::hold_blocks;

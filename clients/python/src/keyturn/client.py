@@ -392,13 +392,15 @@ class Client(TermsCalls):
         *,
         valid_hours: float | None = None,
         grants: str | Path | None = None,
+        never_held: bool = False,
     ) -> Draft:
         """Gives the account other keys or holders. The new ones sign first, and then the present.
 
-        With the file `grants`, a frozen account claims them, and only the new ones sign.
+        With the file `grants`, a frozen account claims them, and only the new ones sign. If the
+        statement is pruned or very long, it takes your word that no new holder has held the account.
         """
         return draft_rekey(
-            self._queries, self._queries.speak_for(sender), keys, valid_hours, grants
+            self._queries, self._queries.speak_for(sender), keys, valid_hours, grants, never_held
         )
 
     def check_draft(self, draft: Draft, wallet: Wallet | None = None, *, since: int = 0) -> float:

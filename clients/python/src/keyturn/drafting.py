@@ -19,7 +19,7 @@ from .owners import Joint, Owner, strength_of
 from .queries import Queries
 from .reader import Account, Reader, VerifiedReceipt
 from .receivers import require_covered, require_known
-from .replaced import check_new_power, check_no_former_holder, check_unreplaced
+from .replaced import check_fit, check_new_power, check_no_former_holder
 from .searching import Search
 from .sent_history import fetch_proved_state, fresh_reference
 from .signer import check_can_receive
@@ -109,15 +109,20 @@ def draft_cancel(queries: Queries, draft: Draft) -> Draft:
 
 
 def draft_rekey(
-    queries: Queries, sender: bytes, keys: Owner, hours: float | None, grants: str | Path | None
+    queries: Queries,
+    sender: bytes,
+    keys: Owner,
+    hours: float | None,
+    grants: str | Path | None,
+    never_held: bool,
 ) -> Draft:
     account = live_account(queries, sender)
-    check_unreplaced(queries, account, keys)
+    check_fit(queries, account, keys, is_claim=grants is not None)
     check_can_receive(keys, queries.trust.committee.version)
     problem = "an account is as strong as its weakest holder, and may not get weaker"
     retired = queries.trust.committee.retired
     require(strength_of(keys, retired) >= strength_of(account.keys, retired), problem)
-    check_no_former_holder(queries, account, keys)
+    check_no_former_holder(queries, account, keys, never_held)
     draft = _empty_draft(queries, account, hours, is_slow=True)
     if grants is None:
         _require_not_frozen(queries, account)
@@ -140,7 +145,7 @@ def check_draft(queries: Queries, search: Search, draft: Draft) -> Account:
         raise Voided(f"the draft expired at height {draft.last_valid}; draft it again")
     require_keys(draft, account)
     if draft.new_keys is not None:
-        check_unreplaced(queries, account, draft.new_keys)
+        check_fit(queries, account, draft.new_keys, is_claim=draft.claim is not None)
     if draft.opening is not None:
         check_new_power(queries, account, draft.opening)
     life = genesis.window_blocks * LONG_WINDOWS

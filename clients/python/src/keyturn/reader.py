@@ -58,6 +58,8 @@ class Account:
     """Whether the log has any of its references."""
     floor: Floor | None = None
     """With the rises that a dated account's recent payments have scheduled."""
+    locked: bool = False
+    """Whether its issuer has locked it. This is proved."""
 
     @classmethod
     def of(cls, proof: AccountProof, header: Header, frozen: bool = False) -> Self:
@@ -78,6 +80,7 @@ class Account:
             suspension=proof.profile.suspension if proof.profile else Suspension.NONE,
             held=proof.profile.held if proof.profile else 0,
             has_logged=bool(proof.profile and proof.profile.logged),
+            locked=bool(proof.profile and proof.profile.locked),
         )
 
     @property

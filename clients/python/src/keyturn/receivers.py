@@ -87,6 +87,18 @@ def _doubtful(queries: Queries, receivers: list[bytes], deadline: Deadline) -> l
     return [receiver for part in parts for receiver in part]
 
 
+def said_to_exist(queries: Queries, ids: list[bytes], witnesses: int) -> set[bytes]:
+    """Those that any node calls an account. So many nodes must answer, if there are that many."""
+    existing = set[bytes]()
+    for part in _parts(ids):
+        answers = queries.nodes.ask_each(partial(_screen, part), queries.deadline()).values()
+        if len(answers) < min(witnesses, queries.nodes.count):
+            problem = "too few nodes say which accounts exist. Try again, or name a further node"
+            raise NodeError("unreachable", problem)
+        existing |= {it for it in part if any(it.hex() not in unknown for unknown, _ in answers)}
+    return existing
+
+
 def warn_if_frozen(queries: Queries, sender: Account, receivers: Collection[bytes]) -> None:
     # Under a freeze, a sender with classical keys pays nobody.
     if queries.trust.committee.version >= 3 and sender.keys.suite.strength > 0:

@@ -1,26 +1,25 @@
 """Keys that a rekey has replaced get no new power, since they may have been stolen."""
 
-import logging
 import time
 from collections.abc import Iterator, Sequence
 from functools import partial
 from itertools import chain, product
 
 from .accounts import Role
+from .clearing import Suspension
 from .deadline import Deadline
-from .errors import Invalid, KeyFileError, NodeError, Timeout, unless_refused
-from .keys import PublicKey
+from .errors import Invalid, KeyFileError, NodeError, Timeout, require, unless_refused
+from .keys import Keys, PublicKey
 from .owners import Identity, Joint, Owner
 from .parallel import for_each
 from .queries import Queries
 from .reader import Account, Reader, VerifiedReceipt
+from .receivers import said_to_exist
 from .refusals import LASTING_CODES, RESTART_S
 from .transfers import Action, Claim, Open, Rekey
 
 # The longest statement that is searched for former holders.
 _MOST_ENTRIES = 100_000
-
-_log = logging.getLogger("keyturn")
 
 
 def check_new_power(
@@ -32,46 +31,93 @@ def check_new_power(
     for no second node.
     """
     if isinstance(action, Rekey | Claim) and action.keys != sender.keys:
-        check_unreplaced(queries, sender, action.keys, is_own)
+        check_fit(queries, sender, action.keys, isinstance(action, Claim), is_own)
     # Sole keys that were replaced on this network have their account already. And an account that
     # exists gets nothing new by an opening, which may be a repeat.
     elif (
         isinstance(action, Open)
         and isinstance(action.keys, Joint)
-        and _find(queries, action.account) is None
+        and (queries.trust.is_closed or _find(queries, action.account) is None)
     ):
-        check_unreplaced(queries, sender, action.keys)
+        check_unreplaced(queries, sender, action.keys, opened=action.account)
 
 
-def check_unreplaced(queries: Queries, sender: Account, owner: Owner, is_own: bool = False) -> None:
-    """Refuses an owner with a holder whom its own account, or the owner's, has since replaced."""
+def check_fit(
+    queries: Queries, account: Account, keys: Owner, is_claim: bool, is_own: bool = False
+) -> None:
+    """Refuses keys that could leave a thief something.
+
+    A claim gives every holder new power. It also ends a lock, which is all that keeps a thief's
+    holds from being accepted.
+    """
+    stops_debits = account.suspension in (Suspension.DEBITS, Suspension.BOTH)
+    require(
+        not (is_claim and account.locked and account.held) or stops_debits,
+        f"the account has {account.held} in open holds, which could be accepted once the claim ends "
+        "its lock. Have the issuer stop its debits first, or wait until those holds have ended",
+    )
+    check_unreplaced(queries, account, keys, is_own, () if is_claim else account.keys.holders)
+
+
+def check_unreplaced(
+    queries: Queries,
+    sender: Account,
+    owner: Owner,
+    is_own: bool = False,
+    present: Sequence[Keys] = (),
+    opened: bytes | None = None,
+) -> None:
+    """Refuses an owner with a holder whom its own account, or the owner's, has since replaced.
+
+    The `present` holders gain nothing, so a closed network need not show their own accounts.
+    """
 
     def check(first: Identity) -> None:
-        # A holder needs no account of its own.
-        account = (_shown if is_own else _find)(queries, first.account)
-        if account and any(holder not in account.keys.holders for holder in first.keys.holders):
+        holders = first.keys.holders
+        try:
+            is_quick = is_own and not queries.trust.is_closed
+            # A holder needs no account of its own.
+            account = (_shown if is_quick else _find)(queries, first.account)
+        except NodeError as error:
+            if error.code != "not_permitted" or not queries.trust.is_closed:
+                raise
+            if all(holder in present for holder in holders):
+                return
+            raise KeyFileError(
+                f"a new holder has the account {first.account.hex()}, and the closed network hides "
+                "whether that has replaced these keys. Have the holder make a new wallet, or speak "
+                "for it too"
+            ) from error
+        if account and any(holder not in account.keys.holders for holder in holders):
             raise _replaced_by(account)
 
     firsts: list[Owner] = [*owner.holders, owner] if isinstance(owner, Joint) else [owner]
-    for_each(_identities(queries, sender, firsts), check, queries.deadline())
+    identities = [it for it in _identities(queries, sender, firsts) if it.account != opened]
+    if queries.trust.is_closed:
+        ids = [it.account for it in identities]
+        existing = said_to_exist(queries, ids, witnesses=1 if is_own else 2)
+        identities = [it for it in identities if it.account in existing]
+    for_each(identities, check, queries.deadline())
 
 
-def check_no_former_holder(queries: Queries, account: Account, new: Owner) -> None:
+def check_no_former_holder(
+    queries: Queries, account: Account, new: Owner, never_held: bool
+) -> None:
     """Refuses to give the account back to a holder that it has replaced.
 
-    Only its statement shows those, and stolen keys must be removable without that. So a long or
-    pruned one only brings a warning.
+    Only its statement shows those. Where it does not, this takes the caller's word.
     """
     joining = [it for it in new.holders if it not in account.keys.holders]
-    if account.entries <= _MOST_ENTRIES:
+    if joining and account.entries <= _MOST_ENTRIES:
         with unless_refused("pruned"):
             if any(it in joining for owner in _owners(queries, account) for it in owner.holders):
                 raise _replaced_by(account)
             return
-    _log.warning(
-        "the statement is too long or pruned to show former holders, so see that the new keys are "
-        "none of those"
-    )
+    if joining and not never_held:
+        raise KeyFileError(
+            "the statement is too long or pruned to show which holders the account has replaced. If "
+            "each new holder's wallet is new, say so with never_held=True"
+        )
 
 
 def _replaced_by(account: Account) -> KeyFileError:
@@ -182,9 +228,6 @@ def _find(queries: Queries, account: bytes) -> Account | None:
         try:
             return queries.ask_newest(read, deadline, at_least)
         except NodeError as error:
-            if error.code == "not_permitted":
-                _log.warning("the network is closed, so it hides whether keys have been replaced")
-                return None
             if error.code != "not_found":
                 raise
         if len(heard) >= min(2, queries.nodes.count):

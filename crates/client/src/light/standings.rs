@@ -9,7 +9,7 @@ use keyturn_chain::{AccountId, AssetId};
 use tokio::time::{Duration, Instant, sleep, timeout_at};
 
 use super::{Light, MAX_LAG, READ_PATIENCE, Standing};
-use crate::Result;
+use crate::{Error, Node, Result};
 
 /// Enough to hide the round trips to a far node, and few enough for a proxy's connections.
 const REQUESTS_AT_ONCE: usize = 128;
@@ -74,22 +74,43 @@ impl Light {
         Some(said.collect())
     }
 
+    /// Those of `ids` that any node calls an account. One node of several is not believed on an absence.
+    pub(crate) async fn said_to_exist(&self, ids: &[AccountId]) -> Result<Vec<AccountId>> {
+        let mut existing = Vec::new();
+        for ids in ids.chunks(StandingsQuery::MAX_IDS) {
+            let (lists, failure) = self.lists(ids).await;
+            if lists.len() < self.pool().nodes.len().min(2) {
+                let silent = || self.pool().nodes[0].unreachable("too few nodes answer");
+                return Err(failure.unwrap_or_else(silent));
+            }
+            existing
+                .extend(ids.iter().filter(|id| lists.iter().any(|it| !it.unknown.contains(id))));
+        }
+        Ok(existing)
+    }
+
     /// Each node's answer. `None` if one is missing, since that node may be the only honest one.
     async fn lists_of_all(&self, ids: &[AccountId]) -> Option<Vec<Standings>> {
+        Some(self.lists(ids).await.0).filter(|lists| lists.len() == self.pool().nodes.len())
+    }
+
+    /// The answers that come in time, and why another has not.
+    async fn lists(&self, ids: &[AccountId]) -> (Vec<Standings>, Option<Error>) {
         let query =
             &StandingsQuery { ids: Vec::from_iter(ids.iter().map(AccountId::to_string)).join(",") };
-        let nodes = &self.pool().nodes;
-        let mut asked: FuturesUnordered<_> = nodes
-            .iter()
-            .map(|node| self.persist(move || node.get(paths::STANDINGS, query)))
-            .collect();
-        let (mut lists, mut deadline) = (Vec::<Standings>::new(), Instant::now() + READ_PATIENCE);
+        let ask = |node| self.persist(move || Node::get(node, paths::STANDINGS, query));
+        let mut asked: FuturesUnordered<_> = self.pool().nodes.iter().map(ask).collect();
+        let (mut lists, mut failure) = (Vec::new(), None);
+        let mut deadline = Instant::now() + READ_PATIENCE;
         while let Ok(Some(answer)) = timeout_at(deadline, asked.next()).await {
-            lists.push(answer.ok()?);
+            match answer {
+                Ok(list) => lists.push(list),
+                Err(error) => failure = Some(error),
+            }
             if lists.len() > 1 {
                 deadline = deadline.min(Instant::now() + GRACE);
             }
         }
-        (lists.len() == nodes.len()).then_some(lists)
+        (lists, failure)
     }
 }

@@ -8,6 +8,7 @@ use keyturn_crypto::Owner;
 
 use super::document::{Claim, Document, Form, Line, Rekey};
 use super::holders::Approvals;
+use super::submit::require_fit;
 use crate::{Error, Forecast, Notify, Payroll, Purpose, Result, is_frozen, may_be_frozen};
 
 /// How long the holders of a joint account have to sign, unless the draft says otherwise.
@@ -28,6 +29,8 @@ pub struct NewKeys {
     pub keys: Owner,
     /// The list from which a frozen account claims them.
     pub grants: Option<Grants>,
+    /// The drafter's word on the new holders, where the statement cannot show the former ones.
+    pub never_held: bool,
 }
 
 pub struct Drafted {
@@ -88,14 +91,14 @@ impl Request<'_> {
 
     /// The new keys, if `account` can get them.
     async fn new_keys(&self, light: &Light, account: &Account) -> Result<Option<Owner>> {
-        let Some(NewKeys { keys, grants }) = &self.new_keys else { return Ok(None) };
-        keyturn_client::require_unreplaced(light, keys).await?;
+        let Some(NewKeys { keys, grants, never_held }) = &self.new_keys else { return Ok(None) };
+        require_fit(light, account, keys, grants.is_some()).await?;
         let strength = |owner: &Owner| owner.strength_without(&light.retired());
         if strength(keys) < strength(&account.keys) {
             let cause = "an account is as strong as its weakest holder, and may not get weaker";
             return Err(Error::Rejected(cause.into()));
         }
-        light.require_no_former_holder(account, keys).await?;
+        light.require_no_former_holder(account, keys, *never_held).await?;
         match grants {
             None if is_frozen(light, account).await? => {
                 let remedy = "`account replace --new-keys` starts its recovery";

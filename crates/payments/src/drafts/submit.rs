@@ -1,12 +1,13 @@
 //! Sends a draft that is signed.
 
-use keyturn_chain::{Height, Transfer};
+use keyturn_chain::{Account, Height, Transfer};
 use keyturn_client::{
     Client, Light, OnResult, Paid, PayOptions, Payment, Search, Teller, Together,
 };
+use keyturn_crypto::Owner;
 
 use super::document::Document;
-use crate::{Error, Result};
+use crate::{Error, Result, require_claimable};
 
 impl Document {
     /// The search that finds the outcomes of its `transfers`, on a network with this `window`.
@@ -61,10 +62,25 @@ impl Document {
             return Ok(light.require_fit_to_open(account, keys).await?);
         }
         let Some(new) = self.new_keys() else { return Ok(()) };
-        let present = light.account(self.sender).await?.0.keys;
-        if present != *new && (self.claim.is_some() || present == self.keys) {
-            keyturn_client::require_unreplaced(light, new).await?;
+        let (account, is_claim) = (light.account(self.sender).await?.0, self.claim.is_some());
+        if account.keys != *new && (is_claim || account.keys == self.keys) {
+            require_fit(light, &account, new, is_claim).await?;
         }
         Ok(())
     }
+}
+
+/// Fails if giving `account` these `keys` could leave a thief something. A claim gives every holder
+/// new power.
+pub(super) async fn require_fit(
+    light: &Light,
+    account: &Account,
+    keys: &Owner,
+    is_claim: bool,
+) -> Result<()> {
+    if is_claim {
+        require_claimable(account)?;
+    }
+    let present = if is_claim { &[] } else { account.keys.holders() };
+    Ok(light.require_fit_to_hold(keys, present).await?)
 }

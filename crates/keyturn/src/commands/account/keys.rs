@@ -13,7 +13,7 @@ use keyturn_client::{
     Together, Wallet,
 };
 use keyturn_crypto::{Hash, Keyring, Owner, Signer, Suite};
-use keyturn_payments::may_be_frozen;
+use keyturn_payments::{may_be_frozen, require_claimable};
 use keyturn_signer::{KeyStore, local_store};
 use serde_json::json;
 
@@ -172,6 +172,11 @@ impl Replace {
             }
             Ok(old)
         })?;
+        // Whoever had the wallet has its message keys, also those that the register has never had.
+        let wallet = self.wallet.is_dir().then(|| Wallet::open(&self.wallet)).transpose()?;
+        if let Some(wallet) = wallet.filter(|it| it.member_secret_file().exists()) {
+            wallet.rotate_message_key()?;
+        }
         let new = match given {
             Some(keys) => keys.fingerprint(),
             None => {
@@ -200,9 +205,11 @@ impl Claim {
             Action::Claim { keys: signer.keys().into(), grant: path },
         );
         self.source.run("a receipt", async |light| {
-            if light.account(wallet.id).await?.0.keys == signer.keys() {
+            let (account, _) = light.account(wallet.id).await?;
+            if account.keys == signer.keys() {
                 return Ok(unchanged(wallet.id));
             }
+            require_claimable(&account)?;
             light.require_live().await?;
             send(&light, &wallet, &signer, claim).await
         })

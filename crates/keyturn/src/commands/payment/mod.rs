@@ -69,6 +69,10 @@ pub struct Draft {
     /// The list of grants, from which a frozen account claims the new keys
     #[arg(long, value_name = "FILE", requires = "new_keys")]
     grant_keys: Option<PathBuf>,
+    /// You know that no new holder has held the account before. It is needed if the statement is pruned
+    /// or has over 100,000 entries
+    #[arg(long, requires = "new_keys")]
+    never_held: bool,
     /// Stay valid this long, or for 512 windows if that is less. Before protocol version 5, any other
     /// order of the account then voids the draft [default: 24 for several holders, else one window]
     #[arg(long, value_name = "HOURS", value_parser = clap::value_parser!(u32).range(1..))]
@@ -187,6 +191,7 @@ impl Draft {
         Ok(Some(NewKeys {
             keys,
             grants: self.grant_keys.as_deref().map(grants::read).transpose()?,
+            never_held: self.never_held,
         }))
     }
 }
