@@ -1,0 +1,20 @@
+# Replaced keys became a holder wherever the check could not be made
+
+**Found by** a reader of the code, and shown by a tester of the known issues.
+
+**How it showed.** In a closed network, keys that their owner had replaced joined a treasury, and the thief emptied it. With a pruned or long statement, a removed holder could come back. Both gave only a warning.
+
+**Cause.** Each guard went on if it could not read what it needed.
+
+**Fix.** Both refuse, in both clients. A closed network tells any account whether another exists, and a holder with no account has replaced nothing. One that has an account needs its own pass, or a new wallet.
+A holder that stays needs neither, so a thief can always be removed. Where the statement cannot show former holders, the drafter must say with `--never-held` that the new wallets are new.
+
+| Option | Why not |
+|---|---|
+| Have each joining holder sign the draft | A proof takes no more signatures than the threshold, and no holder signs an opening |
+| Have a node say whether keys were replaced | It would leak that of any account whose file one has, and nodes of release 0.5.0 lack it |
+| Ask the holder's own pass for every holder | A refusal is the same for "no account" and for "other keys" |
+
+**What remains.** `--never-held` is the drafter's word. The statement does not show the holders that a genesis gave a joint account, so those can come back.
+
+**Tests.** `test_a_holder_with_a_hidden_account_joins_only_with_its_own_proof` and `test_keys_that_held_an_account_in_pruned_blocks_do_not_get_it_back`.
