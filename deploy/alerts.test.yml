@@ -202,6 +202,20 @@ tests:
         eval_time: 5s
         exp_samples:
           - {labels: '{alertname="KeyturnNoCommits"}', value: 1}
+  - name: a slow node and a fast gateway, beside a node that has started in a halt
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_clock_offset_seconds{job="keyturn", instance="slow"}', values: -9+0x240}
+      - {series: 'keyturn_halted{job="keyturn", instance="slow"}', values: 0+0x240}
+      - {series: 'keyturn_clock_offset_seconds{job="keyturn", instance="late"}', values: 900+0x240}
+      - {series: 'keyturn_halted{job="keyturn", instance="late"}', values: 1+0x240}
+      - {series: 'keyturn_gateway_clock_offset_seconds{job="keyturn-gateway"}', values: 9+0x240}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~".*Clock.*"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="KeyturnClockWrong"}', value: 1}
+          - {labels: '{alertname="KeyturnGatewayClockWrong"}', value: 1}
   - name: a node that is down
     interval: 5s
     input_series:

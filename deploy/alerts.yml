@@ -26,6 +26,14 @@ groups:
           summary: "{{ $labels.instance }} has seen no commit for {{ $value | humanizeDuration }}"
           description: It sees no halt either. /v1/status gives the reason.
           runbook: docs/runbook.md#keyturnnocommits
+      - alert: KeyturnClockWrong
+        expr: abs(keyturn_clock_offset_seconds) > 3 and keyturn_halted == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from the blocks' time"
+          description: If all nodes say so, the blocks have a wrong date.
+          runbook: docs/runbook.md#keyturnclockwrong
       - alert: KeyturnCutOff
         expr: keyturn_cut_off == 1 and keyturn_follower == 0
         for: 10s
@@ -353,6 +361,14 @@ groups:
           summary: "{{ $labels.instance }} cannot pay"
           description: /readyz gives the reason.
           runbook: docs/runbook.md#keyturngatewaynotready
+      - alert: KeyturnGatewayClockWrong
+        expr: abs(keyturn_gateway_clock_offset_seconds) > 3
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from the blocks' time"
+          description: Its machine has no time service, or its nodes give blocks late.
+          runbook: docs/runbook.md#keyturngatewayclockwrong
       - alert: KeyturnGatewayPaymentsInDoubt
         expr: increase(keyturn_gateway_payments_total{result="unknown"}[5m]) > 0
         labels: {severity: page}

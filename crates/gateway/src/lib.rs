@@ -2,6 +2,7 @@
 //! with what it has verified. No repeat of a request rests on anything that it keeps (journal/gateway.md).
 
 mod asset_terms;
+mod clock;
 pub mod cursor;
 mod log;
 mod members;
@@ -34,6 +35,7 @@ use keyturn_serve::{Connections, process};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
+use self::clock::Clock;
 pub use self::messaging::Messaging;
 use self::metrics::Metrics;
 use self::open_holds::OpenHolds;
@@ -94,6 +96,7 @@ struct App {
     gateway: Gateway,
     connections: Arc<Connections>,
     readiness: Readiness,
+    clock: Clock,
     metrics: Metrics,
     refusals: log::Refusals,
     times: Times,
@@ -126,6 +129,7 @@ impl Gateway {
             gateway: self,
             connections: connections.clone(),
             readiness: Readiness::default(),
+            clock: Clock::default(),
             metrics: Metrics::default(),
             refusals: log::Refusals::default(),
             times: Times::default(),
@@ -151,7 +155,7 @@ impl Gateway {
         }
         tokio::select! {
             failed = server::run(listener, tls, routes::router(app.clone()), connections) => failed,
-            never = app.readiness.watch(app.light()) => match never {},
+            never = app.readiness.watch(&app) => match never {},
             never = app.readiness.watch_account(app.light(), account) => match never {},
             never = app.index_references() => match never {},
             () = app.finish_after(stop) => Ok(()),
@@ -174,6 +178,15 @@ impl App {
             true => Ok(()),
             false => Err(Refusal::new(503, "indexing", "it is reading the account's statement")),
         }
+    }
+
+    /// Fails if the clock is too wrong for an order that has a date or a deadline.
+    async fn require_clock(&self) -> Answer<()> {
+        if self.clock.require_right(self.light()).is_err() {
+            // The newest block that it has seen may just be old.
+            Box::pin(self.present.height(self.light())).await;
+        }
+        self.clock.require_right(self.light())
     }
 
     /// Whoever has a later checkpoint than `subject` takes only a path to that one.

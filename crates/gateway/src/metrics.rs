@@ -136,6 +136,9 @@ impl Metrics {
         ] {
             scrape.register(name, help, ConstGauge::<u64>::new(value));
         }
+        let help = "How far its clock is ahead of the time of new blocks";
+        let offset = app.clock.offset_ms(app.light()) as f64 / 1000.0;
+        scrape.register("clock_offset_seconds", help, ConstGauge::new(offset));
         if let Some(Amount(units)) = balance {
             let help = "The account's proved balance. It takes the token of --read-token-file";
             scrape.register("balance", help, ConstGauge::new(units as f64));

@@ -10,6 +10,8 @@ use keyturn_payments::period::now_ms;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
+use crate::App;
+use crate::messaging::require_directory;
 use crate::refusal::{Answer, Refusal};
 
 /// An idle gateway verifies one certificate for each probe.
@@ -78,7 +80,8 @@ impl Readiness {
     }
 
     /// Asks for the newest block whenever no request has shown a new one.
-    pub async fn watch(&self, light: &Light) -> Infallible {
+    pub async fn watch(&self, app: &App) -> Infallible {
+        let light = app.light();
         loop {
             let known = light.height();
             sleep(PROBE_PERIOD).await;
@@ -90,6 +93,10 @@ impl Readiness {
             let outage = if is_new { None } else { probe(light).await.err() };
             let old = Some(light.version()).filter(|it| !it.is_live());
             let outage = outage.or(old.map(|it| Error::OldVersion(it).into()));
+            // Other payments go on with a wrong date.
+            let takes_messages =
+                require_directory(&app.gateway.messaging.members.last().roll).is_ok();
+            let outage = outage.or(app.clock.require_right(light).err().filter(|_| takes_messages));
             match (std::mem::replace(&mut *self.outage.lock(), outage.clone()), outage) {
                 (None, Some(now)) => tracing::warn!(cause = now.body.error.message, "not ready"),
                 (Some(_), None) => tracing::info!("ready again"),

@@ -18,7 +18,7 @@ use crate::token::Right;
 /// A scrape must end in time also in a halt.
 const BALANCE_PATIENCE: Duration = Duration::from_secs(3);
 
-/// Passes while a node proves recent blocks, the keys sign, the account is not frozen, and the gateway is not stopping.
+/// Passes while a node proves recent blocks, the keys sign, the account is not frozen, and the gateway is not stopping. One that takes ISO 20022 also needs a clock that agrees with the chain's.
 #[utoipa::path(get, path = paths::READY, tag = "node", responses((status = OK, body = Health)))]
 pub async fn ready(State(app): State<Arc<App>>) -> Answer<Json<Health>> {
     app.require_ready().map_err(Refusal::without_details).map(|()| Json(Health { ok: true }))

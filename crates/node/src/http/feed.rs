@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Instant, UNIX_EPOCH};
 
 use keyturn_api::{Encoded, Equivocation};
 use keyturn_chain::{Height, Statement, ValidatorId};
@@ -28,6 +28,8 @@ pub struct Seen {
     /// Whether this process has seen a commit certificate form.
     pub has_decided: bool,
     pub declines: Declines,
+    /// How far its clock was ahead of the last block that it took while it was caught up.
+    pub clock_offset_ms: i64,
 }
 
 impl Seen {
@@ -66,6 +68,7 @@ pub async fn follow(app: &App) {
             event = events.recv() => event.into_iter().for_each(|event| note(app, event)),
             block = blocks.recv() => if let Ok(block) = block {
                 commit(app, block.clone());
+                note_clock(app, &block);
                 note_declines(app, &block, &declines);
                 milestones.note(&block, &app.handle.genesis, &app.reader);
                 note_keys(app);
@@ -93,6 +96,13 @@ fn note_keys(app: &App) {
     let lacks = app.reader.ledger(|at| at.state.governance().has_unusable_key(me, &usable));
     *app.handle.board.unusable_key.lock() =
         lacks.unwrap_or(false) || app.handle.store.is_home_unwritable();
+}
+
+fn note_clock(app: &App, block: &Committed) {
+    if app.is_caught_up() {
+        let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
+        app.seen.lock().clock_offset_ms = now_ms.saturating_sub_unsigned(block.header.time_ms);
+    }
 }
 
 fn note_new_seats(app: &App) {

@@ -238,6 +238,11 @@ impl Scrape {
             "The time since the last commit",
             app.quiet().as_secs_f64(),
         );
+        self.seconds(
+            "clock_offset_seconds",
+            "How far its clock was ahead of the last new block's time",
+            app.seen.lock().clock_offset_ms as f64 / 1000.0,
+        );
         let is_disk_slow = app.disk_trouble().is_some();
         self.gauge(
             "disk_slow",

@@ -136,7 +136,7 @@ fn proved(Record { id, height, outcome }: Record) -> Proved {
 
 impl App {
     fn arrival(&self) -> Arrival {
-        (Instant::now(), ZonedDateTime::now())
+        (Instant::now(), self.clock.now(self.light()))
     }
 
     /// The message, and what it counts for toward the limits for as long as its transactions wait.

@@ -66,6 +66,9 @@ impl App {
             return Err(Refusal::malformed(format_args!("transaction {}: {cause}", at + 1)));
         }
         in_time(self.look_up_attempts(&mut courses, returning)).await?;
+        if courses.iter().any(|it| it.outcome.is_none()) {
+            self.require_clock().await?;
+        }
         let mut sends = Vec::new();
         for course in courses.iter_mut().filter(|it| it.outcome.is_none()) {
             let own = course.repayment.objection.clone().map(|it| it.in_transaction(course.at));

@@ -156,7 +156,8 @@ impl App {
         plan: &[Instruction],
         reader: &Reader,
     ) -> Answer<Vec<Option<Known>>> {
-        let objection = plan[0].objection.clone();
+        let objection = plan[0].objection.clone().map(Refusal::malformed);
+        let objection = objection.or(self.require_clock().await.err());
         // A resend need not sign the cancellations again that have had their outcome.
         let cancels_many =
             plan.iter().filter(|it| it.action == Action::Cancel).count() > FIRST_WAVE;
@@ -166,8 +167,8 @@ impl App {
             true => self.ask_log(plan).await?,
             false => vec![None; plan.len()],
         };
-        if let Some(cause) = objection.filter(|_| known.contains(&None)) {
-            return Err(Refusal::malformed(cause));
+        if let Some(refusal) = objection.filter(|_| known.contains(&None)) {
+            return Err(refusal);
         }
         if has_moved {
             let unsent = plan.iter().zip(&known).filter(|it| it.1.is_none()).map(|it| it.0);

@@ -2,6 +2,7 @@
 
 mod booking;
 mod checks;
+mod clocks;
 mod drawn;
 mod hostile;
 mod moving;
