@@ -48,17 +48,10 @@ def test_a_holder_with_a_hidden_account_joins_only_with_its_own_proof(network, b
 
 
 def test_a_claim_waits_while_it_would_set_a_thiefs_hold_free(network, bank, tmp_path):
-    def enact(*words):
-        home = ("--home", network.directory / "node0")
-        proposal = network.run("schedule", "propose", *home, *words)["proposal"]
-        if "--grant-keys" in words:
-            network.attempt("schedule", "approve", *home, *words, "--proposal", proposal)
-        network.run("schedule", "wait", "--node", network.urls[0], "--proposal", proposal)
-
     def issuer(*words):
         network.run("account", words[0], bank.directory, *words[1:], "--from=test:0")
 
-    enact("--asset=EUR", "--decimals=2", "--issuer=test:0")
+    network.enact("--asset=EUR", "--decimals=2", "--issuer=test:0")
     network.run("member", "key", "--from", bank.directory, "--no-publish")
     thief = shutil.copytree(bank.directory, tmp_path / "thief")
     stolen_key = network.run("member", "key", "--from", thief, "--no-publish")["message_key"]
@@ -69,7 +62,7 @@ def test_a_claim_waits_while_it_would_set_a_thiefs_hold_free(network, bank, tmp_
     row = network.run("account", "replace", bank.directory)
     grants = tmp_path / "grants.csv"
     grants.write_text("holder,old_keys,new_keys\n{holder},{old_keys},{new_keys}\n".format(**row))
-    enact("--grant-keys", grants)
+    network.enact("--grant-keys", grants)
 
     claim = ("account", "claim", bank.directory, "--grant-keys", grants)
     assert "7 in open holds" in network.attempt(*claim).stdout
