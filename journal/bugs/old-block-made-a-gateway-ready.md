@@ -16,4 +16,4 @@ A gateway learns of a halt from a probe, which starts every three seconds and ma
 
 A tester of payments then showed that a slow clock adds to that time: 22 s if it is 15 s slow, and over 40 s if it is a minute slow. Release 0.4.0 does the same. The likely cause is that the probe judges the last block's age by the gateway's own clock. No fix was tried.
 
-**Expected to fail:** `known_limit_a_gateway_with_a_slow_clock_is_unready_in_a_halt`.
+[The slow clock's part is now fixed](block-from-the-future-counted-as-recent.md), as `a_gateway_with_a_slow_clock_is_unready_in_a_halt` shows.

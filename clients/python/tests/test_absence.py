@@ -2,11 +2,12 @@
 
 import time
 from datetime import UTC, datetime
+from types import SimpleNamespace
 
 import pytest
 
 from keyturn import NodeError, Wallet
-from local_network import Gone, LocalNetwork, without_index
+from local_network import Counter, Gone, LocalNetwork, without_index
 
 WINDOW = 40
 
@@ -101,3 +102,27 @@ def test_a_dated_account_goes_past_the_edge_of_pruning_only_if_its_user_says_so(
     ) as other:
         assert refusal_of(pay, other, "B") == "reused"
         assert pay(other, "C").settled
+
+
+def test_a_follower_with_a_slow_clock_asks_all_nodes_after_a_page_of_unknown_age(
+    network, client, monkeypatch
+):
+    slow = SimpleNamespace(time=lambda: time.time() - 3600, sleep=time.sleep)
+    monkeypatch.setattr("keyturn.following.time", slow)
+    payer, shop, unsent = wallet_of(network, 40), wallet_of(network, 41), ["A", "B"]
+
+    class Hider(Counter):
+        """Each stream that has a token gets one payment, after which the node would be silent."""
+
+        def handle_request(self, request):
+            response = super().handle_request(request)
+            if request.url.path.endswith("/follow") and response.is_success and unsent:
+                client.pay(payer, shop.account, 1, unsent.pop())
+            return response
+
+    monkeypatch.setattr("keyturn.following.MAX_UNPROVED_S", 120)
+    with network.client(transport=Hider()) as own:
+        own.speak_for(shop)
+        payments, began = own.follow(shop.account, since="now"), time.monotonic()
+        assert [next(payments).entry.amount for _ in "AB"] == [1, 1]
+        assert time.monotonic() - began < 120, "it has waited out the first stream"

@@ -93,7 +93,8 @@ def _payments(
             for page, header in queries.nodes.listen(pushed, MAX_UNPROVED_S):
                 yield from _new_payments(queries, page, cursor, roles, header)
                 cursor = Cursor(cursor.owner, page.through + 1, 0, page.closing_hash)
-                if time.time() - header.time_ms / 1000 > MAX_UNPROVED_S:
+                # A block that is far ahead of the clock may be of any age.
+                if abs(time.time() - header.time_ms / 1000) > MAX_UNPROVED_S:
                     break
         except (Timeout, NodeError) as error:
             # Once it has worked, a refusal is no slip of the caller's. A node that has lost its disk,

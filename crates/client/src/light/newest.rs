@@ -321,15 +321,20 @@ impl Light {
         *expected = height.max(*expected);
     }
 
-    /// Whether `header` is of a moment ago, by this machine's clock.
+    /// Whether `header` is of a moment ago, by this machine's clock. A block that is far ahead of the clock
+    /// may be of any age.
     pub(crate) fn is_recent(&self, header: &Header) -> bool {
-        age(header) < OLD.max(OLD_BLOCKS * self.block_time())
+        age(header).max(lead(header)) < self.old_after()
     }
 
-    /// The age of the newest proved block, unless that is recent.
+    fn old_after(&self) -> Duration {
+        OLD.max(OLD_BLOCKS * self.block_time())
+    }
+
+    /// The age of the newest proved block, if that is old.
     pub(super) fn lag(&self) -> Option<Duration> {
         let newest = self.0.trust.read().newest().cloned()?;
-        (!self.is_recent(&newest)).then(|| age(&newest))
+        Some(age(&newest)).filter(|it| *it >= self.old_after())
     }
 
     /// Nodes of another network know none of this one's accounts, which would be the wrong cause.
@@ -463,7 +468,7 @@ impl Light {
         // gives a state at all, and the others can then say that they are further on.
         let is_further = async |other: &&Node| matches!(timeout(STALE_GRACE, other.status()).await, Ok(Ok(it)) if it.height > header.height);
         if self.0.options.allow_stale
-            || (self.is_recent(&header) && (stalled.is_empty() || !is_ahead(&header)))
+            || (self.is_recent(&header) && (stalled.is_empty() || lead(&header) <= GRACE))
         {
             return Ok((header, value));
         }
@@ -538,9 +543,10 @@ pub(super) fn proof_in(
     Ok((header, proof))
 }
 
-/// Whether this machine's clock is behind `header`, and so cannot tell how old that is.
-fn is_ahead(header: &Header) -> bool {
-    SystemTime::UNIX_EPOCH + Duration::from_millis(header.time_ms) > SystemTime::now() + GRACE
+/// How far this machine's clock is behind `header`.
+fn lead(header: &Header) -> Duration {
+    let time = SystemTime::UNIX_EPOCH + Duration::from_millis(header.time_ms);
+    time.duration_since(SystemTime::now()).unwrap_or_default()
 }
 
 fn age(header: &Header) -> Duration {

@@ -71,6 +71,7 @@ mod seats;
 mod services;
 mod signer;
 mod signer_floods;
+mod slow_clock;
 mod support;
 mod token;
 mod upgrade;

@@ -216,8 +216,7 @@ fn known_limit_a_gateway_is_unready_six_seconds_into_a_halt() {
 }
 
 #[test]
-#[should_panic(expected = "it is still ready")]
-fn known_limit_a_gateway_with_a_slow_clock_is_unready_in_a_halt() {
+fn a_gateway_with_a_slow_clock_is_unready_in_a_halt() {
     let (sandbox, net) = with_bank(&quick(2));
     let mut command = sandbox.keyturn("gateway --from bank");
     shift_clock(&mut command, "-120");
