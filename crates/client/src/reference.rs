@@ -1,6 +1,6 @@
 //! A payment's names on one network, and how long earlier releases can pay under those.
 
-use keyturn_chain::{Height, Order, Reference};
+use keyturn_chain::{Height, Order};
 use keyturn_crypto::ProtocolVersion;
 
 use crate::{Light, Names, ReferenceText};
@@ -24,11 +24,6 @@ impl Light {
         }
         let too_new = self.start_of(ProtocolVersion::V3);
         too_new.map_or(Height(u64::MAX), |it| it + self.genesis().window_blocks)
-    }
-
-    /// The reference of `text`, and then its other spellings.
-    pub fn spellings(&self, text: &ReferenceText) -> Vec<Reference> {
-        self.names(text).all()
     }
 
     /// The height of the first block of `version` or a later one, once that is known.
