@@ -2,18 +2,22 @@
 //! chain no longer ties that run to the file (journal/bugs/first-run-was-forgotten.md).
 //!
 //! A note is an empty file, named by a row's reference and a height at which its file was being paid.
+//! A place is one that is named by a height and the account's running hash there.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
 
+use itertools::Itertools;
 use keyturn_chain::{AccountId, Height, Reference};
 use keyturn_client::Light;
+use keyturn_crypto::Hash;
 use keyturn_files::files;
 
 /// A run notes this many of its rows. One that is left as it was is enough.
 const NOTED_ROWS: usize = 8;
+const KEPT_PLACES: usize = 256;
 
 pub(crate) struct Begun(PathBuf);
 
@@ -45,6 +49,30 @@ impl Begun {
     /// Takes such a note back.
     pub fn forget(&self, open: &[Reference], first: Height) {
         self.paths(open, first).for_each(|path| drop(fs::remove_file(path)));
+    }
+
+    /// The places from which a node can go on though it has pruned the account's earlier entries, oldest first.
+    pub fn places(&self) -> Vec<(Height, Hash)> {
+        let place = |entry: fs::DirEntry| {
+            let name = entry.file_name();
+            let (height, hash) = name.to_str()?.strip_prefix("after-")?.split_once('-')?;
+            Some((Height(height.parse().ok()?), hash.parse().ok()?))
+        };
+        let entries = fs::read_dir(&self.0).into_iter().flatten().flatten();
+        entries.filter_map(place).sorted_by_key(|it| it.0).collect()
+    }
+
+    /// Notes the account's verified `hash` after the block at `height`.
+    pub fn note_place(&self, height: Height, hash: Hash) -> io::Result<()> {
+        let path =
+            |(height, hash): (Height, Hash)| self.0.join(format!("after-{}-{hash}", height.0));
+        files::create_directory(&self.0, 0o700)?;
+        File::create(path((height, hash)))?;
+        self.places()
+            .into_iter()
+            .rev()
+            .skip(KEPT_PLACES)
+            .try_for_each(|it| fs::remove_file(path(it)))
     }
 
     fn paths(&self, open: &[Reference], first: Height) -> impl Iterator<Item = PathBuf> {

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use itertools::Itertools;
-use keyturn_chain::{AccountId, Entry, Height, Outcome, Reference, Role};
+use keyturn_chain::{AccountId, Entry, Height, Outcome, Posting, Reference, Role};
 use keyturn_client::{Error, Fate, Light, Result};
 
 use crate::begun::Begun;
@@ -23,6 +23,17 @@ pub(crate) fn note(light: &Light, sender: AccountId, payroll: &Payroll, fates: &
     {
         // A machine that cannot write its state still pays.
         drop(notes.note(open, first));
+    }
+}
+
+/// Keeps a place from which [`find`] can read the statement. A closed network shows no blocks in its stead.
+pub(crate) fn note_place(
+    light: &Light,
+    Posting { account, entries_hash, .. }: &Posting,
+    height: Height,
+) {
+    if let Some(notes) = Begun::of(light, *account).filter(|_| light.is_closed()) {
+        drop(notes.note_place(height, *entries_hash));
     }
 }
 
@@ -78,13 +89,31 @@ async fn read_entries(
     mut on_entries: impl FnMut(&[Entry]),
 ) -> Result<()> {
     let (mut from, mut known) = (first.back(NEAR_BLOCKS), None);
+    // The nearest noted place before those blocks, and one among them. That serves only if they had no entry
+    // before it.
+    let places = Begun::of(light, sender).map(|it| it.places()).unwrap_or_default();
+    let (before, among) = places.split_at(places.partition_point(|it| it.0 < from));
+    let among = among.first().filter(|it| it.0 < first).map(|&(_, hash)| (from, hash));
+    let mut places =
+        Vec::from_iter(before.last().map(|it| (it.0.next(), it.1)).into_iter().chain(among));
     while from <= tip {
         match light.statement_page_after(known, sender, from, tip).await {
-            // A page needs the hash before it, or else entries that may be far older. Whole blocks do not.
+            // A page needs the hash before it, or else entries that may be far older.
+            Err(error)
+                if error.is_pruned()
+                    && let Some((next, hash)) = places.pop() =>
+            {
+                (from, known) = (next, Some(hash));
+            }
+            // Whole blocks do not.
             Err(error) if error.is_pruned() && from <= first => {
+                from = from.max(first.back(NEAR_BLOCKS));
                 let mut blocks = light.commits(from, true);
                 while from <= first {
-                    let (header, body) = blocks.next().await?;
+                    let (header, body) = match blocks.next().await {
+                        Err(refusal) if refusal.is_not_permitted() => return Err(error),
+                        block => block?,
+                    };
                     let body = body.expect("bodies were asked for");
                     on_entries(&Entry::of_account(&sender, header.height, &body));
                     known = body.posting(&sender).map(|it| it.1.entries_hash).or(known);
@@ -93,6 +122,7 @@ async fn read_entries(
             }
             Err(error) => return Err(error),
             Ok(page) => {
+                places.clear();
                 on_entries(&page.entries);
                 (from, known) = (page.through.next(), Some(page.closing_hash));
             }

@@ -110,6 +110,7 @@ impl Forecast {
         let (mut duplicates, mut is_unchecked) = (BTreeMap::new(), false);
         if purpose.may_be_of_file() {
             duplicates::note(light, sender, payroll, &fates);
+            duplicates::note_place(light, &account.posting, height);
         }
         if purpose == Purpose::SignFile {
             match duplicates::find(light, sender, payroll, (&fates, through), notify).await {

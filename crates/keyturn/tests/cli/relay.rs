@@ -44,6 +44,8 @@ pub enum Fault {
     PrunedBelow(u64),
     /// The same, for a height that the test moves.
     Pruning(Arc<AtomicU64>),
+    /// It has pruned an account's earlier entries, so it gives a page only from a known hash.
+    NeedsHash,
     /// It drops the query, as a node ignores one that it does not know.
     NoQuery,
     /// It adds this to the query.
@@ -147,6 +149,9 @@ impl Relay {
                     let is_pruned = from.is_some_and(|from| from.parse::<u64>().unwrap() < first);
                     is_pruned.then_some(Fault::Refuse(ErrorCode::Pruned))
                 }
+                Fault::NeedsHash => {
+                    (!path.contains("hash_before=")).then_some(Fault::Refuse(ErrorCode::Pruned))
+                }
                 fault => Some(fault),
             };
             let answer = relay(onward, fault.filter(|_| is_of(route, &path))).await;
@@ -196,6 +201,7 @@ async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest
             | Fault::While(..)
             | Fault::PrunedBelow(_)
             | Fault::Pruning(_)
+            | Fault::NeedsHash
             | Fault::NoQuery
             | Fault::Query(_)
             | Fault::Instead(_),

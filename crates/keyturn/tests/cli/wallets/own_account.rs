@@ -10,7 +10,8 @@ use keyturn_chain::{TransferId, format_time};
 use keyturn_client::{Light, Passholder};
 use keyturn_payments::period::now_ms;
 
-use super::balance;
+use super::files_of_payments::write;
+use super::{balance, with_bank};
 use crate::closure::closed;
 use crate::operators::api;
 use crate::relay::{Fault, Relay};
@@ -54,6 +55,24 @@ fn a_dated_account_goes_past_the_edge_of_pruning_only_if_its_user_says_so() {
     wait_blocks(&net, 0, 45);
     sandbox.fails("reused", &pay("B"));
     assert_eq!(balance(&sandbox), 998);
+}
+
+#[test]
+fn a_quiet_account_checks_a_begun_file_from_this_machines_note_or_else_stops() {
+    let (sandbox, net) = with_bank(&closed(quick(1)));
+    wait_blocks(&net, 0, 25);
+    let node = Relay::new(api(&net, 0), "statement", Fault::NeedsHash);
+    let pay = |rows: &[&str]| {
+        write(&sandbox, &format!("to,reference,amount\nTO,{}\n", rows.join("\nTO,")));
+        let (status, report) = sandbox.run(&format!("pay day.csv --from bank --node {}", node.url));
+        (status, report["stopped"].to_string())
+    };
+    assert_eq!(pay(&["PAY-A,1", "PAY-B,2"]).0, 0);
+    assert!(pay(&["PAY-A,1", "Pay B,2"]).1.contains("may be a duplicate"));
+    assert_eq!(pay(&["PAY-A,1", "PAY-B,2", "PAY-C,4"]).0, 0);
+    sandbox.forget_anchors();
+    assert!(pay(&["PAY-A,1", "Pay B,2"]).1.contains("--allow-duplicates if none was"));
+    assert_eq!(balance(&sandbox), 993);
 }
 
 fn speak_for(sandbox: &Sandbox, light: &Light, accounts: impl Iterator<Item = u64>) {
