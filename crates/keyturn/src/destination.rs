@@ -28,7 +28,7 @@ const MAX_LINKS: usize = 40;
 const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
 /// Keys, credentials and genesis files are shorter than this.
 const MAX_KNOWN_BYTES: u64 = 16 << 20;
-/// What a wallet or a home keeps, or may come to keep. Other names in it are the user's.
+/// What a wallet, a home or a reader keeps, or may come to keep. Other names in it are the user's.
 const OWN_NAMES: &[&str] = &[
     "account.json",
     "archive.id",
@@ -39,12 +39,15 @@ const OWN_NAMES: &[&str] = &[
     "genesis.json",
     "keys",
     "last-payment",
+    "link",
+    "member.secret",
     "node.json",
     "opened",
     "operator.json",
     "paid-files",
     "pin-refused",
     "prepared",
+    "reader.json",
     "rekeyed",
     "sent",
     "signed",
@@ -289,6 +292,8 @@ fn protected(real: &Path) -> Option<String> {
     let passphrase = std::env::var_os(PASSPHRASE_FILE_VARIABLE);
     let what = if head.contains("PRIVATE KEY-----") || real.ends_with("test-accounts.json") {
         "a private key"
+    } else if head.contains("KEYTURN MEMBER SECRET-----") {
+        "a bank's secret"
     } else if is_der {
         "in DER, as a key may be"
     } else if passphrase.is_some_and(|file| is_same_path(file.as_ref(), real)) {
@@ -332,7 +337,8 @@ fn is_kept_by(directory: &Path, name: &str) -> bool {
         purpose.is_of(directory) && ["keys", "token.json"].iter().chain(others).any(|it| has(it))
     };
     let is_wallet_or_home = is(Purpose::Wallet, &["earlier", "sent", "signed"])
-        || is(Purpose::Home, &["genesis.json", "signer.json"]);
+        || is(Purpose::Home, &["genesis.json", "signer.json"])
+        || is(Purpose::Reader, &[]);
     // A joint account's wallet may hold nothing else beside its record.
     let is_record = name.starts_with("sent") && name.contains(".sqlite");
     let is_wallet_or_home = is_wallet_or_home || (is_record && Purpose::Wallet.is_of(directory));

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Write};
 
-use keyturn_api::{Absence, Missing, NetworkStatus, Slow, Status, paths};
+use keyturn_api::{Absence, HistoryGap, HistoryKind, Missing, NetworkStatus, Slow, Status, paths};
 use keyturn_client::Node;
 use serde::Serialize;
 
@@ -113,6 +113,18 @@ impl Seen {
             writeln!(out, "{}", super::resume::lacked_blocks(&self.node))?;
         } else if is_halted {
             writeln!(out, "Its last block is {}:{}", self.node.height, self.node.hash)?;
+        }
+        for HistoryGap { kind, from, to, .. } in &self.node.history_gaps {
+            let kind = match kind {
+                HistoryKind::Headers => "headers",
+                HistoryKind::Bodies => "bodies or signatures",
+                HistoryKind::Certificates => "certificates",
+                HistoryKind::GenesisAccounts => "genesis accounts",
+            };
+            writeln!(
+                out,
+                "It lacks history, so keep every other copy: {kind} from {from} to {to}"
+            )?;
         }
         if let Some(archived) = self.node.archived {
             writeln!(out, "Its archive reaches height {archived}")?;

@@ -42,6 +42,35 @@ fn an_export_that_an_epochs_end_overtakes_restores_whole() {
     assert_eq!((&restored["height"], &restored["left_out"]), (&json!(last), &json!(0)));
 }
 
+/// An operator who replaces machines in turn goes by this command.
+#[test]
+fn the_status_of_a_node_that_votes_tells_what_history_it_lacks() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let lacking = Fault::json(|status: &mut Status| {
+        let (kind, remedy) = (keyturn_api::HistoryKind::Bodies, String::new());
+        status.history_gaps =
+            vec![keyturn_api::HistoryGap { kind, from: Height(1), to: Height(7), remedy }];
+    });
+    let node = Relay::new(net.node(0).unwrap().url(), "/v1/status", lacking);
+    let said = sandbox.command("keyturn").args(["status", "--node", &node.url]).output().unwrap();
+    let said = String::from_utf8(said.stdout).unwrap();
+    assert!(said.contains("It lacks history") && said.contains("from 1 to 7"), "{said}");
+}
+
+#[test]
+fn no_output_replaces_a_banks_secret_or_what_a_reader_or_a_link_needs() {
+    let sandbox = Sandbox::new();
+    sandbox.network(&crate::closure::closed(quick(1)));
+    sandbox.ok("account new bank");
+    sandbox.ok("member key --from bank --no-publish");
+    fs::copy(sandbox.path("bank/member.secret"), sandbox.path("copy")).unwrap();
+    for path in ["bank/member.secret", "copy", "net/reader/reader.json", "net/node0/link/own.json"]
+    {
+        sandbox.fails("bad_input", &format!("checkpoint take --min-nodes 1 --out {path}"));
+    }
+}
+
 #[test]
 fn a_key_stays_until_the_archive_has_a_block_that_no_longer_needs_it() {
     let sandbox = Sandbox::new();
