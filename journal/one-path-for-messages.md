@@ -20,4 +20,4 @@ Testers found eight wrong payments or answers that a pacs.008 was already guarde
 | Refuse before the look-up | A return that 0.5.0 has paid would get 400, and its bank would think it unpaid |
 | Hold the receiver to the new rules too | It would blank returns that 0.5.0 has sent and that have settled |
 
-**Its cost.** A return or a recall waits for one read of the log before it is sent, and a return for one more for each earlier rejection. The sender parses each delivered document once more, and a pacs.008 twice. Neither was measured in a release build.
+**Its cost.** A return or a recall waits for one read of the log before it is sent, and a return for one more for each earlier rejection. The sender parses each delivered document once more, and a pacs.008 twice. For a short pacs.008 that took 43 µs in the test build on a busy machine, beside 15 µs to pack it. No release build was measured.

@@ -6,7 +6,7 @@
 
 - A pacs.004 that a camt.054 only quoted was paid, and so was one that was due in 30 days.
 - Two equal returns with no `RtrId` both got `ACSC`, in one message or in two, and one was paid.
-- A recall got 400 for its second transaction, and its first was delivered.
+- A recall got 400 for its second transaction, and its first was delivered. A transaction's own `Assgne` was passed over.
 - A valid recall got `ACTC` and arrived unreadable, since its rewriting multiplied its namespaces.
 - A supplement lost `xsi:type` and the namespaces of its values, a Windows line end gained a character, and Latin-1 could arrive garbled.
 

@@ -37,6 +37,8 @@ pub struct Telling {
     pub ids: Ids,
     pub(crate) assigner: Agent,
     pub(crate) assignee: Agent,
+    /// The one that the transaction itself names, which may have no ids.
+    own_assignee: Agent,
 }
 
 impl Telling {
@@ -110,7 +112,9 @@ impl Telling {
         if assignee.ids().next().is_none() {
             return Err(Error::new("it needs a BIC or a member id in Assgnmt/Assgne/Agt"));
         }
+        let own = if document.kind == Kind::Recall { "Assgne" } else { "Assgne/Agt" };
         Ok(Self {
+            own_assignee: Agent::at(transaction, own).unwrap_or_default(),
             assigner: Agent::at(body, "Assgnmt/Assgnr/Agt").unwrap_or_default(),
             kind: document.kind,
             message: (assignment.to_owned(), definition),
@@ -129,7 +133,11 @@ impl Telling {
 
     /// The account that its assignee has now.
     pub fn receiver(&self, directory: &Directory) -> Result<AccountId> {
-        directory.account(&self.assignee).map_err(|fault| Error::new(fault.cause))
+        let account = directory.account(&self.assignee).map_err(|fault| Error::new(fault.cause))?;
+        match directory.account(&self.own_assignee).is_ok_and(|it| it != account) {
+            true => Err(Error::new("a transaction's Assgne is another bank than its message's")),
+            false => Ok(account),
+        }
     }
 
     /// The accounts to which an earlier send may have delivered it.

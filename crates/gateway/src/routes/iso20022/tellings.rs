@@ -22,7 +22,7 @@ impl App {
     ) -> Answer<String> {
         let (account, directory) = (self.teller().account(), &reader.known.roll.directory);
         // They have one assignee.
-        let (present, ever) = (tellings[0].receiver(directory), tellings[0].receivers(directory));
+        let ever = tellings[0].receivers(directory);
         let references = tellings.iter().flat_map(|it| ever.iter().map(|&to| it.reference(to)));
         let logged = self.logged(references.collect()).await?;
         let mut outcomes = Vec::new();
@@ -35,7 +35,7 @@ impl App {
                 }
                 None => {
                     require_no(objection)?;
-                    let to = present.clone().map_err(Refusal::malformed)?;
+                    let to = telling.receiver(directory).map_err(Refusal::malformed)?;
                     let (action, plaintext) = telling.order(account, to, &reader.keys.secret);
                     let letter =
                         self.letter((at, telling.reference(to)), action, &plaintext, reader)?;

@@ -26,14 +26,17 @@ impl Town {
         Self::of("--banks 2 --closed")
     }
 
-    /// A gateway of release 0.5.0.
-    fn old_gateway(&self, bank: usize) -> Bank {
-        let program = std::env::var("KEYTURN_RELEASE_0_5").unwrap();
-        let own =
-            self.sandbox.keyturn(&format!("gateway --from net/bank{bank} --answer-within 600"));
-        let mut command = Command::new(program);
+    /// A command of release 0.5.0.
+    fn old(&self, words: &str) -> Command {
+        let own = self.sandbox.keyturn(words);
+        let mut command = Command::new(std::env::var("KEYTURN_RELEASE_0_5").unwrap());
         command.args(own.get_args()).current_dir(self.sandbox.path(""));
         command.envs(own.get_envs().filter_map(|(key, value)| Some((key, value?))));
+        command
+    }
+
+    pub(super) fn old_gateway(&self, bank: usize) -> Bank {
+        let command = self.old(&format!("gateway --from net/bank{bank} --answer-within 600"));
         let gateway = Gateway::run(&self.sandbox, command, free_ports(1).unwrap());
         Bank { gateway, cursor: Mutex::default() }.caught_up()
     }
@@ -136,7 +139,8 @@ fn a_message_with_a_fault_in_any_transaction_sends_none() {
 
     let long = format!("<TxInf><CxlId>C-2</CxlId>{}</TxInf></Undrlyg>", attachment());
     let recalled = recall("K-1", "BANKDE01", 1);
-    for xml in [recalled.replace("</Undrlyg>", &long), quoted(&recalled)] {
+    let elsewhere = recalled.replace("</TxInf>", &(agent("Assgne", "BANKDE00") + "</TxInf>"));
+    for xml in [recalled.replace("</Undrlyg>", &long), quoted(&recalled), elsewhere] {
         refused(400, "malformed", alder.post(&xml));
     }
     // Under the same id, another recall would get a conflict.
@@ -211,6 +215,21 @@ fn known_limit_a_second_return_is_told_from_an_equal_one_that_release_0_5_made_w
     let paid = about(&alder.transfer(&transfer(1), &birch, ACCEPT).0["id"]);
     assert_eq!(old.send(&unnamed("M-1", &paid, "2")), "ACSC");
     assert_eq!(birch.post(&unnamed("M-2", &paid, "2")).0, 409, "it passes for a resend");
+}
+
+#[test]
+#[ignore = "needs release 0.5.0, in KEYTURN_RELEASE_0_5"]
+#[should_panic(expected = "it is paid")]
+fn known_limit_a_rejected_return_stays_unpaid_after_release_0_5_has_replaced_the_secret() {
+    let town = Town::closed();
+    let [alder, birch] = town.both();
+    let xml =
+        repayment("R-1", &about(&alder.transfer(&transfer(1), &birch, ACCEPT).0["id"]), "1", "");
+    assert_eq!(town.while_poor(|| birch.send(&xml)), "RJCT AM04");
+    std::fs::remove_file(town.sandbox.path("net/bank1/member.secret")).unwrap();
+    assert!(town.old("member key --from net/bank1 --lost").output().unwrap().status.success());
+    birch.post(&xml);
+    assert_eq!(town.paid(), 1250, "it is paid");
 }
 
 /// Has a bank's own program return so many cents of `bank0`'s transaction `number`, and gives its problem.

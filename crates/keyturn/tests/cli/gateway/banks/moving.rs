@@ -39,7 +39,7 @@ fn a_moved_bank_finds_its_former_accounts_transactions_in_an_open_network() {
 
 #[test]
 fn the_paid_bank_declines_a_moved_banks_resend_in_a_closed_network() {
-    let town = Town::of("--banks 2 --closed");
+    let town = Town::closed();
     let [alder, birch] = town.both();
     alder.transfer(&transfer(1), &birch, ACCEPT);
     alder.transfer(&transfer(2), &birch, DECLINE);
@@ -57,7 +57,7 @@ fn the_paid_bank_declines_a_moved_banks_resend_in_a_closed_network() {
 
 #[test]
 fn a_moved_bank_rejects_or_pays_nothing_that_no_bank_can_check_until_its_past_is_forgotten() {
-    let town = Town::of("--banks 2 --closed");
+    let town = Town::closed();
     town.sandbox.ok("member add test:5 --agent MUTEDEFF --from test:0");
     let moved = move_alder(&town);
     let (direct, too_much) =
@@ -72,7 +72,7 @@ fn a_moved_bank_rejects_or_pays_nothing_that_no_bank_can_check_until_its_past_is
 
 #[test]
 fn a_transfer_that_is_open_at_a_move_is_paid_only_by_its_resend() {
-    let town = Town::of("--banks 2 --closed");
+    let town = Town::closed();
     let [alder, birch] = town.both();
     std::thread::scope(|scope| {
         scope.spawn(|| alder.post(&transfer(1)));
@@ -83,4 +83,15 @@ fn a_transfer_that_is_open_at_a_move_is_paid_only_by_its_resend() {
         refused(400, "malformed", accepted);
     });
     assert_eq!(town.paid(), 1250);
+}
+
+#[test]
+#[ignore = "needs release 0.5.0, in KEYTURN_RELEASE_0_5"]
+#[should_panic(expected = "it is paid twice")]
+fn known_limit_a_paid_bank_on_release_0_5_declines_a_moved_banks_resend() {
+    let town = Town::closed();
+    let birch = town.old_gateway(1);
+    town.gateway(0, "").transfer(&transfer(1), &birch, ACCEPT);
+    offer(&move_alder(&town), &transfer(1), &birch);
+    assert_eq!(town.paid(), 1250, "it is paid twice");
 }
