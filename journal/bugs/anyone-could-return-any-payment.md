@@ -10,8 +10,8 @@ The manual also said that a message with a `problem` expires, though an unreadab
 **Fix.** The inbox proves the returned payment from the log or its receipt, and searches the statement for an earlier return if this is not the first attempt. It holds the sending agents of every kind to the register.
 A message that fails either has a `problem`. It keeps its `xml`, since a node's silence or a later change of the register must not cost a bank its document. A new field for a warning would be ignored by the programs that banks already have.
 
-**Cost.** Each listed return takes a look-up. A true one has a `problem` if nodes have pruned what would prove it. That is the payment's block, unless it was a credit transfer and the return is of all of it or quotes its amount, and for a later attempt the blocks since.
+**Cost.** Each listed return takes a look-up, one block after another. A reader that is far behind could so have timed out for ever, and a page now ends after ten seconds. A true one has a `problem` if nodes have pruned what would prove it. That is the payment's block, unless it was a credit transfer and the return is of all of it or quotes its amount, and for a later attempt the blocks since.
 
 **Still open.** The paid bank's own program can send the second attempt and then the first, and both are listed as sound. To find that, every true return would search the statement.
 
-**Tests.** `only_the_paid_banks_first_return_of_at_most_the_amount_is_listed_as_sound` and `a_transfer_in_another_banks_name_has_a_problem_and_cannot_be_accepted`.
+**Tests.** `returns_whose_proofs_come_slowly_are_listed_in_several_pages`, `only_the_paid_banks_first_return_of_at_most_the_amount_is_listed_as_sound` and `a_transfer_in_another_banks_name_has_a_problem_and_cannot_be_accepted`.

@@ -1,6 +1,7 @@
 //! Turns the account's entries into the inbox's messages.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
@@ -18,6 +19,8 @@ use crate::wire::InboxMessage;
 /// An answer takes no further message once it has this many, or this many bytes of XML.
 const ENOUGH_MESSAGES: usize = 10_000;
 const ENOUGH_BYTES: usize = 8 << 20;
+/// Nor does it after this long. Each block's returns take a look-up, so a long list could outlast its request.
+const LONG_ENOUGH: Duration = Duration::from_secs(10);
 /// Letters are opened on all cores, this many at a time. One thread lists under 2,000 a second.
 const LETTERS_AT_ONCE: usize = 128;
 /// So few are not worth handing to other threads.
@@ -60,7 +63,7 @@ impl Post {
         };
         let mut blocks =
             stream::iter(Vec::from_iter(blocks.into_iter().map(fetch))).buffered(BLOCKS_AT_ONCE);
-        let (mut messages, mut bytes) = (Vec::new(), 0);
+        let (mut messages, mut bytes, began) = (Vec::new(), 0, Instant::now());
         while let Some((block, letters)) = blocks.next().await {
             let is_listed =
                 |it: &&Entry| it.role != Role::Debtor && (it.height, it.position) >= (start, from);
@@ -68,7 +71,9 @@ impl Post {
             let mut opened = Vec::new().into_iter();
             for (place, &entry) in entries.iter().enumerate() {
                 let stop = |why| Some((block.before, entry.position, why));
-                if messages.len() >= ENOUGH_MESSAGES || bytes >= ENOUGH_BYTES {
+                let is_late =
+                    opened.len() == 0 && !messages.is_empty() && began.elapsed() > LONG_ENOUGH;
+                if messages.len() >= ENOUGH_MESSAGES || bytes >= ENOUGH_BYTES || is_late {
                     return Listed { messages, rest: stop(Stop::Full) };
                 }
                 let id = self.id_of(entry);

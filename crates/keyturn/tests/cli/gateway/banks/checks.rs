@@ -1,5 +1,8 @@
 //! Every kind of message is checked whole before any of it is sent, and again by the bank that gets it.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use keyturn::localnet::free_ports;
 use keyturn_chain::{Action, Amount, Message, Purpose, Reference};
 use keyturn_client::{Client, Letter, Name, Paid, Payment, Teller, Wallet};
@@ -10,6 +13,8 @@ use rand::{RngExt, SeedableRng};
 
 use super::returns::{recall, repayment};
 use super::*;
+use crate::operators::api;
+use crate::relay::{Fault, Relay};
 use crate::support::ask;
 
 impl Town {
@@ -266,6 +271,31 @@ fn only_the_paid_banks_first_return_of_at_most_the_amount_is_listed_as_sound() {
         let problem = problem_of_return(&town, &alder, attempt, cents);
         assert!(problem.contains(expected), "{attempt:?}: {problem}");
     }
+}
+
+#[test]
+fn returns_whose_proofs_come_slowly_are_listed_in_several_pages() {
+    let town = Town::closed();
+    let [alder, birch] = town.both();
+    for number in 1..=12 {
+        let paid = about(&alder.transfer(&transfer(number), &birch, ACCEPT).0["id"]);
+        assert_eq!(birch.send(&repayment("R", &paid, "12.50", "")), "ACSC");
+    }
+    let slowly = Fault::Edit(Arc::new(|answer| {
+        std::thread::sleep(Duration::from_secs(1));
+        answer.to_vec()
+    }));
+    let relay = Relay::new(api(&town.net, 0), "/facts", slowly);
+    let late = town.gateway(0, &format!("--node {}", relay.url));
+    let (start, mut listed) = (alder.cursor.lock().clone(), Vec::new());
+    *late.cursor.lock() = start;
+    while listed.len() < 12 {
+        let cursor = late.cursor.lock().clone();
+        let page = late.page(&format!("cursor={cursor}"));
+        assert!((1..12).contains(&page.len()), "{page:?}");
+        listed.extend(page);
+    }
+    assert_eq!(listed, alder.receive::<12>());
 }
 
 #[test]
