@@ -1,12 +1,15 @@
 """What a party to a closed network may conclude from what it is not shown."""
 
+import sqlite3
 import time
+from contextlib import closing
 from datetime import UTC, datetime
 from types import SimpleNamespace
 
 import pytest
 
 from keyturn import NodeError, Wallet
+from keyturn.checked_map import CheckedMap
 from local_network import Counter, Gone, LocalNetwork, without_index
 
 WINDOW = 40
@@ -126,3 +129,25 @@ def test_a_follower_with_a_slow_clock_asks_all_nodes_after_a_page_of_unknown_age
         payments, began = own.follow(shop.account, since="now"), time.monotonic()
         assert [next(payments).entry.amount for _ in "AB"] == [1, 1]
         assert time.monotonic() - began < 120, "it has waited out the first stream"
+
+
+@pytest.mark.parametrize("blocks", [10**6, 1], ids=["ahead", "passed"])
+def test_an_index_of_blocks_that_were_given_up_misses_no_payment(
+    network, client, dated, shop, state_dir, blocks
+):
+    def pay(through, reference):
+        return through.pay(dated, shop, 5, reference, created=datetime.now(UTC))
+
+    pay(client, "KEPT")
+    with network.client(remember=False) as other:
+        paid = pay(other, "NEW")
+    wait_blocks(client, WINDOW + 5)
+    # The mark that another history would have left, up to a height that has the new payment.
+    (file,) = (it for it in state_dir.rglob("*names*") if it.is_file())
+    with closing(sqlite3.connect(file)) as db, db:
+        CheckedMap(db).put(
+            dated.account, (paid.height + WINDOW + blocks).to_bytes(8) + bytes(range(32))
+        )
+    with network.client() as restarted:
+        assert [refusal_of(pay, restarted, it) for it in ("NEW", "KEPT")] == ["reused"] * 2
+        assert pay(restarted, "NEXT").settled

@@ -20,6 +20,7 @@ from .details import Details
 from .errors import NodeError, Reused, unless_refused
 from .intents import Intent
 from .lacking import said_first_order
+from .marks import place_to_go_on
 from .queries import Queries
 from .reader import Account, Reader
 from .references import OF_TERMS
@@ -41,6 +42,8 @@ class UsedNames:
         self._file, self._allows_pruned = file, allows_pruned
         self._built = set[bytes]()
         """The accounts that it has read to the end. Nobody has accepted a later hole in those."""
+        self._checked = set[bytes]()
+        """The accounts whose stored marks it has held to the chain."""
         self._memory: sqlite3.Connection | None = None
 
     def require_unused(self, queries: Queries, account: Account, intents: Sequence[Intent]) -> None:
@@ -84,10 +87,28 @@ class UsedNames:
             search(db)
             return True
 
+        self._check_mark(queries, account)
         while not self._use(if_current):
             self.catch_up(queries, account)
 
+    def _check_mark(self, queries: Queries, account: Account) -> None:
+        """Sets it back if the chain lacks it. All references stay."""
+        if account.id in self._checked:
+            return
+        mark = self._use(lambda db: _mark(db, account))
+        height, known = place = place_to_go_on(queries, account, mark, self._allows_pruned)
+
+        def rewind(db: CheckedMap) -> None:
+            db.lock()
+            if _mark(db, account) == mark:
+                db.put(account.id, height.to_bytes(8) + (known or b""))
+
+        if place != mark:
+            self._use(rewind)
+        self._checked.add(account.id)
+
     def catch_up(self, queries: Queries, account: Account) -> None:
+        self._check_mark(queries, account)
         while (mark := self._use(lambda db: _mark(db, account)))[0] < account.height:
             first, known = mark[0] + 1, mark[1]
             if known == account.entries_hash or not _may_have_ordered(queries, account, first):

@@ -224,6 +224,16 @@ impl Index {
         Stored::open(self)
     }
 
+    /// Sets its mark back to `to` and keeps all that it has, unless another process has moved it `from` there.
+    fn rewind(&self, from: Bookmark, to: Bookmark) -> io::Result<Stored> {
+        let _lock = DirectoryLock::try_lock(&self.0)?;
+        let Manifest::<Bookmark> { mark, runs } = self.manifest()?;
+        if mark == from {
+            self.extend::<Fingerprint>(runs, Vec::new(), to)?;
+        }
+        Stored::open(self)
+    }
+
     /// Has it built anew if `error` means damage.
     fn discard_after(&self, error: &io::Error) {
         if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound) {

@@ -7,6 +7,7 @@ mod clearing;
 mod copies;
 mod directory;
 mod flooding;
+mod given_up;
 mod hold_ends;
 mod holds;
 mod iso20022;

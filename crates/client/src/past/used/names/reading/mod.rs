@@ -1,5 +1,7 @@
 //! Reads an account's statement into its index, around what nodes have pruned.
 
+mod rewinding;
+
 use keyturn_chain::{AccountKind, Entry, Height};
 use tokio::time::{Instant, sleep};
 
@@ -29,13 +31,17 @@ async fn first_kept<T, F: Future<Output = Result<T>>>(
 impl UsedNames {
     pub(super) async fn read_on(&self, currency: Currency) -> Result<Height> {
         let began = Instant::now();
+        let sender = self.state(currency).await?;
+        self.read_to(&sender, sender.height, began).await
+    }
+
+    async fn state(&self, currency: Currency) -> Result<Sender> {
         let (proof, header) = match currency {
             Currency::Recent => self.light.account_proof(self.account).await?,
             _ => self.light.quick_account(self.account).await?,
         };
         let log_since = proof.state.log.map(|it| it.since).unwrap_or_default();
-        let sender = Sender { account: proof.account, height: header.height, log_since };
-        self.read_to(&sender, sender.height, began).await
+        Ok(Sender { account: proof.account, height: header.height, log_since })
     }
 
     /// Reads through the verified height `tip`, which was not below the newest block at `current_at`.
@@ -46,7 +52,9 @@ impl UsedNames {
         current_at: Instant,
     ) -> Result<Height> {
         let is_dated = self.shared.kind == AccountKind::Dated;
-        let proved = Bookmark::of(sender);
+        let later = Box::pin(self.state_past_the_mark(sender)).await?;
+        let sender = later.as_ref().unwrap_or(sender);
+        let (proved, tip) = (Bookmark::of(sender), tip.max(sender.height));
         loop {
             let (mark, was_built) = {
                 let mut known = self.shared.known.lock();
@@ -92,8 +100,11 @@ impl UsedNames {
     ) -> Result<()> {
         let from = mark.map_or(sender.log_since, |it| it.through.next());
         let hash = mark.map(|it| it.hash);
-        match self.light.statement_page_after(hash, self.account, from, tip).await {
-            Ok(page) if hash.is_some_and(|it| it != page.opening_hash) => self.start_anew(),
+        let page = self.light.statement_page_after(hash, self.account, from, tip).await;
+        if self.is_of_another_history(mark, &page).await {
+            return self.read_again(tip).await;
+        }
+        match page {
             // Only what it has received is lost.
             Err(error)
                 if error.is_pruned() && from <= proved.through && sender.has_been_silent() =>
@@ -128,12 +139,14 @@ impl UsedNames {
             return Ok(());
         }
         let page = self.light.statement_page_after(hash, self.account, from, tip).await;
+        if self.is_of_another_history(mark, &page).await {
+            return self.read_again(tip).await;
+        }
         let is_pruned = mark.is_some() && page.as_ref().is_err_and(Error::is_pruned);
         if is_pruned && self.jump_to_first_order(sender, mark).await? {
             return Ok(());
         }
         match page {
-            Ok(page) if hash.is_some_and(|it| it != page.opening_hash) => self.start_anew(),
             Err(error) if error.is_gone() => {
                 let read = |from| self.light.statement_page(self.account, from, tip);
                 let page = first_kept(from, tip, read).await?.map(|(_, page)| page);
