@@ -84,7 +84,7 @@ pub struct KeyProof {
 }
 
 /// Signatures on one statement by all the keys that someone holds, who may not know which of those the
-/// chain has now. A reader's keys sign together, and any other key signs alone.
+/// chain has now. Keys sign alone, but for a reader's, and a validator's on what goes into a file.
 #[derive(
     Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -103,9 +103,12 @@ impl KeyProofs {
         Self(signers.iter().map(prove).collect())
     }
 
-    /// Those that would prove each of `keys`, unless there are no keys or one has no proof.
+    /// Those that would prove each of `keys`, unless there are no keys or one has no proof. Keys that have
+    /// signed together count only together.
     pub fn of(&self, keys: &Keys) -> Option<Grounds<'_>> {
-        let of_key = |key| self.0.iter().find(|it| it.keys.iter().any(|own| own == key));
+        let is_among = |it: &&KeyProof| it.keys.iter().all(|own| keys.get(own.scheme) == Some(own));
+        let of_key =
+            |key| self.0.iter().filter(is_among).find(|it| it.keys.iter().any(|own| own == key));
         let mut proofs = keys.iter().map(of_key).collect::<Option<Vec<_>>>()?;
         proofs.dedup();
         (!proofs.is_empty()).then_some(Grounds(proofs))

@@ -54,7 +54,7 @@ impl Governance {
     }
 
     /// The tree of the grants that are in force.
-    pub(crate) fn grants(&self) -> Tree {
+    pub fn grants(&self) -> Tree {
         let none = || Tree { size: 0, root: merkle::empty_root() };
         self.policy.as_ref().map_or_else(none, |policy| policy.grants)
     }

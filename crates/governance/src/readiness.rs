@@ -61,6 +61,13 @@ impl Governance {
         self.agenda.slot.iter().flat_map(Slot::new_seats)
     }
 
+    /// Those of [`Self::new_seats`] that may read a closed network: none while the proposal lacks its
+    /// quorum. No execution rests on this.
+    pub fn approved_seats(&self) -> impl Iterator<Item = (ValidatorId, &Keys)> {
+        let slot = self.agenda.slot.iter().filter(|it| it.locked || self.has_quorum(&it.motion));
+        slot.flat_map(Slot::new_seats)
+    }
+
     /// Whether `validator` should now send what must commit by the block at `last`. Validators take
     /// turns for as long as a message could be lost, and still be repeated.
     pub(crate) fn is_turn_of(&self, validator: ValidatorId, last: Height) -> bool {

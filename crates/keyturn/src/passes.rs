@@ -27,9 +27,15 @@ impl As {
         self.who.as_ref().map(|who| named(who, roots)).transpose()
     }
 
-    /// As [`Self::holder`], for a pass in a file. Only a rekey ends that, so prepared keys do not sign it.
+    /// As [`Self::holder`], for a pass in a file. Only a change of keys ends that, so no prepared keys
+    /// sign it, and a validator's sign together.
     pub fn holder_for_a_file(&self, roots: &Roots) -> Result<Option<Passholder>> {
         let Some(who @ Party::Path(wallet)) = &self.who else { return self.holder(roots) };
+        let home = Home::new(wallet);
+        if Purpose::Home.is_of(wallet) && home.config().is_ok_and(|it| it.reader.is_none()) {
+            let signers = home.lending_signers(&store_of_home(wallet)?.keyring()?)?;
+            return Ok(Some(Passholder::with_signers(None, move || Ok(signers.clone()))));
+        }
         let Some(keys) = Prepared::of(wallet).keys()? else { return self.holder(roots) };
         let mut keyring = who.keyring(roots)?;
         if let Ok(prepared) = grants::signer_of(&keyring, keys).map(|it| it.keys()) {

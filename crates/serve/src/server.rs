@@ -18,10 +18,10 @@ use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use keyturn_api::limits::MAX_REQUEST_BYTES;
 use tokio::net::{TcpListener, TcpStream};
-pub use tokio_rustls::TlsAcceptor;
 
 use super::connections::{Charge, Connection, Connections};
 use super::held_body::HeldBody;
+pub use super::tls::TlsAcceptor;
 
 const MAX_HEAD_BYTES: u32 = 16 << 10;
 /// About what a field of a head takes in memory, besides its text.
@@ -74,8 +74,12 @@ pub async fn run(
                 Some(tls) => {
                     // Boxed, so that a plain connection's task has no room for it.
                     let serve = Box::pin(async {
-                        let socket = TokioIo::new(tls.accept(socket).await?);
-                        builder.serve_connection(socket, service).await
+                        let (socket, certificate_ends) = tls.accept(socket).await?;
+                        tokio::select! {
+                            biased;
+                            () = certificate_ends => Ok(()),
+                            served = builder.serve_connection(TokioIo::new(socket), service) => served,
+                        }
                     });
                     connection.supervise(serve).await;
                 }

@@ -1,19 +1,56 @@
 //! TLS toward callers, under a certificate of the operator's.
 
+use std::future::pending;
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use keyturn_files::files;
 use rustls::client::verify_server_name;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
 use rustls::{RootCertStore, ServerConfig};
+use tokio::net::TcpStream;
+use tokio_rustls::server::TlsStream;
 
-use crate::server::TlsAcceptor;
+/// An open connection's certificate is looked at this often, and more often as its end comes near.
+const LONGEST_TRUST: Duration = Duration::from_secs(3600);
+
+/// A server's side of TLS.
+#[derive(Clone)]
+pub struct TlsAcceptor {
+    acceptor: tokio_rustls::TlsAcceptor,
+    callers: Arc<dyn ClientCertVerifier>,
+}
+
+impl TlsAcceptor {
+    /// The stream, and what waits for the end of its caller's certificate. With none, that waits for ever.
+    pub(crate) async fn accept(
+        &self,
+        socket: TcpStream,
+    ) -> io::Result<(TlsStream<TcpStream>, impl Future<Output = ()>)> {
+        let stream = self.acceptor.accept(socket).await?;
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
+        let end = async move {
+            let Some((own, others)) = chain.split_first() else { return pending().await };
+            let mut ahead = LONGEST_TRUST;
+            while ahead >= Duration::from_secs(1) {
+                let then = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() + ahead;
+                match self.callers.verify_client_cert(own, others, UnixTime::since_unix_epoch(then))
+                {
+                    Ok(_) => tokio::time::sleep(ahead).await,
+                    Err(_) => ahead /= 2,
+                }
+            }
+        };
+        Ok((stream, end))
+    }
+}
 
 /// A server's own certificate.
 pub struct Certificate(CertificateDer<'static>);
@@ -41,11 +78,16 @@ pub fn read_tls(certificate: &Path, key: &Path, client_ca: Option<&Path>) -> Res
     let secret = secret.with_context(|| format!("{} holds no private key", key.display()))?;
     let mut config = ServerConfig::builder_with_provider(default_provider().into())
         .with_safe_default_protocol_versions()?
-        .with_client_cert_verifier(callers)
+        .with_client_cert_verifier(callers.clone())
         .with_single_cert(chain, secret)
         .with_context(|| format!("cannot use {} with {}", certificate.display(), key.display()))?;
     config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-    Ok(Arc::new(config).into())
+    if client_ca.is_some() {
+        // A session that is resumed shows no certificate, and would outlast the one that it began with.
+        (config.session_storage, config.send_tls13_tickets) =
+            (Arc::new(NoServerSessionStorage {}), 0);
+    }
+    Ok(TlsAcceptor { acceptor: Arc::new(config).into(), callers })
 }
 
 fn issued_by(authorities: &Path) -> Result<Arc<dyn ClientCertVerifier>> {

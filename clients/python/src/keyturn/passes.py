@@ -11,7 +11,7 @@ from pathlib import Path
 
 import httpx
 
-from .encoding import U64, Hash, encode, from_hex
+from .encoding import U64, Hash, decode, encode, from_hex
 from .errors import Invalid, KeyFileError, NodeError
 from .keys import Keys
 from .signer import Signer
@@ -145,6 +145,10 @@ class Passes:
             problem = "no pass is sent in the clear, since anyone on the way could use it"
             raise NodeError("not_permitted", f"the network is closed, and {problem}: use https")
         if holder.signers is None:
+            # Any other server could take it to the nodes that it names.
+            if _place(url) not in map(_place, decode(_SignedPass, holder.signed).statement.nodes):
+                problem = "does not name this node, and so was not sent to it"
+                raise NodeError("not_permitted", f"the pass {problem}")
             token, seconds = exchange(holder.signed)
         else:
             token, seconds = self._search(url, account, holder, holder.signers(), exchange)
@@ -208,8 +212,18 @@ def account_in(path: str) -> bytes | None:
     return bytes.fromhex(rest[:64]) if rest != path else None
 
 
+def _place(text: str) -> tuple[object, ...]:
+    """What two spellings of one node's base URL have in common."""
+    url = httpx.URL(text)
+    port = url.port or {"http": 80, "https": 443}.get(url.scheme)
+    return (port,) if _is_loopback(url) else (port, url.scheme, url.host, url.path.rstrip("/"))
+
+
 def _is_private(url: httpx.URL) -> bool:
+    return url.scheme == "https" or _is_loopback(url)
+
+
+def _is_loopback(url: httpx.URL) -> bool:
     with suppress(ValueError):
-        if ipaddress.ip_address(url.host).is_loopback:
-            return True
-    return url.scheme == "https" or url.host == "localhost"
+        return ipaddress.ip_address(url.host).is_loopback
+    return url.host == "localhost"

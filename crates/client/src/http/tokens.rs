@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder};
 use tokio::time::Instant;
 
-use super::Node;
+use super::{Node, NodeName};
 use crate::light::off_thread;
 use crate::{Error, Passes, Passholder, Result};
 
@@ -214,6 +214,15 @@ impl Node {
     }
 
     async fn token_for(&self, pass: &TokenRequest) -> Result<Token> {
+        // Any other server could take a pass from a file to the nodes that it names.
+        let own = &self.0.name;
+        let is_own = |it: NodeName| {
+            it == *own || (it.is_loopback() && own.is_loopback() && it.port() == own.port())
+        };
+        if !pass.pass.0.pass.nodes.iter().filter_map(|it| it.parse().ok()).any(is_own) {
+            let cause = "the pass does not name this node, and so was not sent to it";
+            return Err(self.lacks(ErrorCode::NotPermitted, cause));
+        }
         let fill = |request: RequestBuilder| request.json(pass);
         let response = self.exchange(Method::POST, paths::TOKENS, &fill, &[]).await?;
         self.sendable(self.json(self.accepted(Method::POST, response).await?).await?)

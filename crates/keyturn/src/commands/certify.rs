@@ -4,11 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use keyturn_chain::Committee;
-use keyturn_client::each_alone;
-use keyturn_crypto::{Scheme, Suite};
+use keyturn_crypto::{Scheme, Signer, Suite};
 use keyturn_files::Purpose;
 use keyturn_node::Home;
-use keyturn_node::home::{Warrantors, certified_keys, certify};
+use keyturn_node::home::{certified_keys, certify};
 use keyturn_signer::store_of_home;
 use serde_json::json;
 
@@ -43,7 +42,7 @@ impl Args {
             return Err(failure(USAGE, GIVE_A_NODE));
         };
         let committee = judge.newest_committee().code(BAD_INPUT)?;
-        let signers = validator.as_ref().map(|home| signers_of(home, &committee));
+        let signers = validator.as_ref().map(signers_of);
         let signers = signers.transpose().code(BAD_INPUT)?;
         let file = match &node {
             Some(node) => {
@@ -65,7 +64,7 @@ impl Args {
             return Ok(Report::new(&json!({"file": file, "certified": false}), text));
         };
         let network = judge.genesis().code(BAD_INPUT)?.hash();
-        let keys = certify(&file, &network, &signers).code(BAD_INPUT)?.fingerprint();
+        let keys = certify(&file, &network, signers).code(BAD_INPUT)?.fingerprint();
         let text = format!(
             "The link keys {keys} read the network until the validator has other keys, or their scheme is retired: {}",
             file.display()
@@ -74,12 +73,10 @@ impl Args {
     }
 }
 
-/// The keys of the validator in `home`, from those that `committee` gives it.
-fn signers_of(home: &Home, committee: &Committee) -> Result<Warrantors> {
-    let signers = each_alone(store_of_home(home.dir())?.keyring()?);
+fn signers_of(home: &Home) -> Result<Vec<Signer>> {
+    let signers = home.lending_signers(&store_of_home(home.dir())?.keyring()?)?;
     anyhow::ensure!(!signers.is_empty(), "{} has no validator's keys", home.dir().display());
-    let seated = committee.members.iter().flat_map(|it| it.keys.iter());
-    Ok(Warrantors::new(signers, &Vec::from_iter(seated.map(|it| it.fingerprint()))))
+    Ok(signers)
 }
 
 fn require_taken(committee: &Committee, suite: Suite) -> Result<()> {

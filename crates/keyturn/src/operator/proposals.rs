@@ -76,7 +76,12 @@ pub fn keys_in(change: &Change) -> Vec<&Keys> {
 /// request for keys is signed by those keys alone, so anyone can write one in another's name.
 pub fn check_keys(change: &Change, confirmed: &[Hash]) -> Result<()> {
     let given = BTreeSet::from_iter(keys_in(change).into_iter().map(Keys::fingerprint));
-    if given == confirmed.iter().copied().collect() {
+    let readers = match change {
+        Change::Access(access) => BTreeSet::from_iter(access.add.iter().map(|it| it.keys)),
+        _ => BTreeSet::new(),
+    };
+    let named = BTreeSet::from_iter(confirmed.iter().copied());
+    if named == given || (given.is_empty() && named == readers) {
         return Ok(());
     }
     if confirmed.is_empty() {

@@ -6,12 +6,12 @@ use std::time::Duration;
 use keyturn::localnet::{Init, Localnet};
 use keyturn_client::Node;
 use keyturn_crypto::{Scheme, SecretKey};
-use keyturn_files::KeyDir;
+use keyturn_files::{KeyDir, PASSPHRASE_FILE_VARIABLE};
 use keyturn_node::{Config, Home};
 
 use crate::closure::closed;
 use crate::history::{new_home, start_home, stop_home};
-use crate::operators::{activation, api, homes, pass};
+use crate::operators::{activation, api, get, homes, pass};
 use crate::support::{Sandbox, height, quick, status, until, wait_blocks};
 
 /// More keys than a pass or a link has room for, as refused rotations or prepared rekeys leave them.
@@ -77,6 +77,97 @@ fn a_validator_with_more_keys_than_a_link_holds_reads_and_certifies() {
     new_follower(&sandbox, &net, "follower", None);
     sandbox.ok("key certify follower --home net/node0");
     gets_a_payment(&sandbox, &start_home(&sandbox, &net, "follower").1);
+}
+
+#[test]
+fn what_a_rotation_has_ended_stays_ended_when_that_scheme_is_dropped() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&closed(quick(1)));
+    new_follower(&sandbox, &net, "follower", None);
+    sandbox.ok("key register --home net/node0 --scheme ml-dsa-65");
+    sandbox.ok("key certify follower --home net/node0");
+    sandbox.ok(&format!("pass new --as net/node0 --node {} --out lent", api(&net, 0)));
+    enact(&sandbox, &net, "--suite hybrid");
+    let (_, follower) = start_home(&sandbox, &net, "follower");
+    gets_a_payment(&sandbox, &follower);
+    sandbox.ok("account show test:1 --as lent");
+
+    sandbox.ok("key rotate --home net/node0 --scheme ed25519 --wait");
+    enact(&sandbox, &net, "--suite lattice");
+    sandbox.fails("not_permitted", "account show test:1 --as lent");
+    let paid = sandbox.ok("transfer --from test:0 --to test:1 --amount 1")["height"].as_u64();
+    until("it has later headers", || {
+        status(&follower).map(|it| it.headers.0) > paid.map(|it| it + 20)
+    });
+    assert!(Some(status(&follower).unwrap().height.0) < paid);
+}
+
+#[test]
+fn a_node_with_a_passphrase_keeps_no_link_key_in_the_clear() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&closed(quick(1)));
+    new_follower(&sandbox, &net, "follower", Some("net/reader"));
+    let (home, node) = start_home(&sandbox, &net, "follower");
+    gets_a_payment(&sandbox, &node);
+    let keys_in = |dir| KeyDir::new(sandbox.path(dir), None).paths().unwrap();
+    until("it has a key in the clear", || !keys_in("follower/link").is_empty());
+    stop_home(home);
+    fs::write(sandbox.path("passphrase"), "open sesame\n").unwrap();
+    let mut start = sandbox.keyturn("node --home follower");
+    let _node = Running(start.env(PASSPHRASE_FILE_VARIABLE, "passphrase").spawn().unwrap());
+    gets_a_payment(&sandbox, &node);
+    until("that is erased", || keys_in("follower/link").is_empty());
+    let sealed = keys_in("follower/link/sealed");
+    assert!(KeyDir::new(sandbox.path("follower"), None).read(&sealed[0]).is_err());
+}
+
+struct Running(std::process::Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        drop((self.0.kill(), self.0.wait()));
+    }
+}
+
+#[test]
+fn an_approver_can_confirm_a_readers_fingerprint() {
+    let sandbox = Sandbox::new();
+    let _net = sandbox.network(&closed(quick(2)));
+    let [keys, others] =
+        ["regulator", "impostor"].map(|it| sandbox.ok(&format!("reader new {it}")));
+    let id = sandbox.ok("schedule propose --home net/node0 --add-reader regulator");
+    let approve = |keys: &serde_json::Value| {
+        let (id, keys) = (id["proposal"].as_str().unwrap(), keys["keys"].as_str().unwrap());
+        format!("schedule approve --home net/node1 --proposal {id} --keys {keys}")
+    };
+    sandbox.fails("bad_input", &approve(&others));
+    sandbox.ok(&approve(&keys));
+}
+
+#[test]
+fn an_applicant_reads_only_while_a_quorum_approves_it() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&closed(quick(4)));
+    let join =
+        "join --home elm --operator elm --weight 1 --genesis net/genesis.json --out elm.json";
+    sandbox.ok(&format!("{join} --node {}", api(&net, 0)));
+    let id = pass(&sandbox, 0..3, "--add elm.json");
+    let read = format!("account show test:1 --as elm --node {}", api(&net, 2));
+    sandbox.ok(&read);
+    sandbox.ok(&format!("schedule cancel {} --proposal {id}", homes(1..3)));
+    until("it is refused", || sandbox.run(&read).1["error"]["code"] == "not_permitted");
+    assert_eq!(get(&net, 0, "/v1/schedule")["pending"]["proposal"], id);
+}
+
+#[test]
+fn a_pass_in_a_file_goes_only_to_the_nodes_that_it_names() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&closed(quick(2)));
+    sandbox.ok(&format!("pass new --as test:1 --node {} --out pass", api(&net, 0)));
+    sandbox.ok(&format!("pass token --as pass --node {}", api(&net, 0)));
+    let why =
+        sandbox.fails("not_permitted", &format!("pass token --as pass --node {}", api(&net, 1)));
+    assert!(why.contains("was not sent"), "{why}");
 }
 
 #[test]

@@ -1,15 +1,16 @@
 //! `link/`: the keys by which a closed network's peers know that this node may read it.
 //!
 //! `own.json` names the keys that the node's validator or reader warrants, and the node keeps it current.
-//! `certificate.json` names those that another validator does. The private keys are under no passphrase,
-//! since they open nothing that is not on the same disk.
+//! `certificate.json` names those that another validator does. The private keys read all later blocks,
+//! so a node that has a passphrase keeps its own under that, in `sealed/`.
 
 use std::path::{Path, PathBuf};
 
+use itertools::Itertools;
 use keyturn_chain::Committee;
 use keyturn_chain::pass::{KeyProofs, LinkCertificate, LinkWarrant};
-use keyturn_crypto::{Hash, Keys, Scheme, SecretKey, Signer, try_signing};
-use keyturn_files::AnchorFile;
+use keyturn_crypto::{Hash, Keyring, Keys, Scheme, SecretKey, Signer, try_signing};
+use keyturn_files::{AnchorFile, passphrase_from_environment};
 use keyturn_mesh::LinkKeys;
 
 use super::{Home, HomeError, KeyDir, files};
@@ -21,6 +22,15 @@ impl Home {
 
     fn link_key_dir(&self) -> KeyDir {
         KeyDir::new(self.link_dir(), None)
+    }
+
+    /// Where the keys that `file` names belong, and whether that is under a passphrase.
+    fn link_key_dir_of(&self, file: &Path) -> Result<(KeyDir, bool), HomeError> {
+        let sealed = self.link_dir().join("sealed");
+        Ok(match passphrase_from_environment(&sealed)?.filter(|_| file == self.own_link_file()) {
+            Some(passphrase) => (KeyDir::new(sealed, Some(passphrase)), true),
+            None => (self.link_key_dir(), false),
+        })
     }
 
     pub(crate) fn own_link_file(&self) -> PathBuf {
@@ -40,6 +50,28 @@ impl Home {
         Ok(anchor.map_or_else(|| genesis.committee(), |it| it.committee))
     }
 
+    /// The signers of a certificate or a pass that leaves this validator's hands: its present keys together,
+    /// and the same with its newest key of any scheme in their place or beside them. So a later rotation of
+    /// any one key ends it for good. What each key had signed alone would count again once the rotated key's
+    /// scheme was dropped.
+    pub fn lending_signers(&self, keyring: &Keyring) -> Result<Vec<Signer>, HomeError> {
+        let committee = self.newest_committee()?;
+        let seated = Vec::from_iter(committee.members.iter().flat_map(|it| it.keys.iter()));
+        let choices = |scheme: Scheme| {
+            let own = || keyring.0.iter().filter(|it| it.public().scheme == scheme);
+            let (present, newest) =
+                (own().find(|it| seated.contains(&it.public())), own().next_back());
+            let choices = [present.cloned(), newest.cloned()].into_iter();
+            choices
+                .dedup_by(|a, b| {
+                    a.as_ref().map(SecretKey::public) == b.as_ref().map(SecretKey::public)
+                })
+                .collect_vec()
+        };
+        let sets = Scheme::known().map(|it| choices(it.scheme)).multi_cartesian_product();
+        Ok(sets.filter_map(|keys| Signer::new(keys.into_iter().flatten()).ok()).collect())
+    }
+
     /// The link keys that `file` names, if that exists. One false warrant would spoil a link for all others.
     pub(crate) fn link_keys(
         &self,
@@ -54,7 +86,7 @@ impl Home {
         if proofs.0.iter().any(|it| it.keys.verify(network, &warrant, &it.signatures).is_err()) {
             return Err(HomeError::at(file)("it is damaged, or of another network"));
         }
-        let dir = self.link_key_dir();
+        let (dir, _) = self.link_key_dir_of(file)?;
         let held = dir.paths()?.into_iter().filter_map(|path| Some(dir.read(&path).ok()?.secret));
         let signer = keyturn_crypto::Keyring(held.collect()).signer(&keys);
         Ok(Some(LinkKeys { signer: signer.map_err(HomeError::at(file))?, warrants: proofs }))
@@ -63,7 +95,12 @@ impl Home {
     /// Has `file` name `keys`, and erases those that it named before.
     pub(crate) fn write_link_keys(&self, file: &Path, keys: &LinkKeys) -> Result<(), HomeError> {
         let (dir, old) = (self.link_key_dir(), read_certificate(file).ok());
-        keys.signer.secrets().iter().try_for_each(|secret| dir.add(secret.clone()).map(drop))?;
+        let (own, is_sealed) = self.link_key_dir_of(file)?;
+        // They may be under an earlier passphrase, beside which no key is written.
+        for path in own.paths()?.into_iter().filter(|_| is_sealed) {
+            std::fs::remove_file(&path).map_err(HomeError::at(&path))?;
+        }
+        keys.signer.secrets().iter().try_for_each(|secret| own.add(secret.clone()).map(drop))?;
         let certificate =
             LinkCertificate { keys: keys.signer.keys(), proofs: keys.warrants.clone() };
         files::write_json(file, &certificate).map_err(HomeError::at(file))?;
@@ -89,8 +126,8 @@ pub fn certified_keys(file: &Path) -> Result<Keys, HomeError> {
 }
 
 /// Puts the warrants of these signers in `file`, in place of any others.
-pub fn certify(file: &Path, network: &Hash, signers: &Warrantors) -> Result<Keys, HomeError> {
-    let keys = certified_keys(file)?;
+pub fn certify(file: &Path, network: &Hash, signers: Vec<Signer>) -> Result<Keys, HomeError> {
+    let (keys, signers) = (certified_keys(file)?, Warrantors::new(signers, &[]));
     let proofs = signers.warrant(network, &keys).map_err(HomeError::at(file))?;
     let certificate = LinkCertificate { keys, proofs };
     files::write_json(file, &certificate).map_err(HomeError::at(file))?;

@@ -19,7 +19,8 @@ pub use keyturn_files::{
 };
 use keyturn_serve::server::TlsAcceptor;
 use keyturn_serve::tls::{Certificate, read_tls};
-pub use link_keys::{Warrantors, certified_keys, certify};
+pub(crate) use link_keys::Warrantors;
+pub use link_keys::{certified_keys, certify};
 
 /// Names the files of a home. None of them holds a path, so a home may be moved or copied.
 #[derive(Debug, Clone, PartialEq, Eq)]

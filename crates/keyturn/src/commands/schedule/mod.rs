@@ -92,7 +92,7 @@ pub struct Ballot {
 
 #[derive(Debug, clap::Args)]
 pub struct Confirmed {
-    /// For a proposal that adds validators or replaces keys: the fingerprints of the new keys, as
+    /// For a proposal that adds validators or readers, or replaces keys: the fingerprints of the new keys, as
     /// their operators have told them to you, separated by commas
     #[arg(long, value_name = "FINGERPRINT", value_delimiter = ',')]
     keys: Vec<Hash>,

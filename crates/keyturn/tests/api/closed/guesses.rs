@@ -2,8 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use keyturn_chain::control::Parameter;
+use keyturn_chain::control::{Grant, Grants, Holder, Parameter};
 use keyturn_chain::{AccountId, AssetTerms, TransferId};
+use keyturn_crypto::{Domain, Hash, Owner};
 
 use super::*;
 
@@ -173,7 +174,31 @@ async fn a_signed_order_settles_beside_forged_ones_but_one_by_locked_keys_asks_n
         whole(request.header("accept", BINARY).body(encode(&vec![guess, net.pay(3, 1, 5, 2)])), "")
             .await
     };
-    assert_eq!(ask(net.pay(3, 1, 5, 1)).await, ask(net.pay(3, 1, 6, 1)).await);
+    let (yes, no) = (ask(net.pay(3, 1, 5, 1)).await, ask(net.pay(3, 1, 6, 1)).await);
+    assert_eq!(yes, no);
+    assert_eq!(keyturn_api::frames::prefix(yes.2.len() - 4), yes.2[..4], "it is one frame");
+}
+
+#[tokio::test]
+async fn a_claimants_token_ends_when_another_list_replaces_its_grant() {
+    let net = Net::up(&closed(1)).await;
+    name_the_issuer(&net).await;
+    let id = net.accounts.id(3);
+    let action = Action::Lock { account: id, is_locked: true };
+    submit(&net, "", &net.sign(0, Order { action, ..net.order(0, 0, 0, 9) })).await.ok();
+    let grant_to = async |index| {
+        let new = net.accounts.signer_of_suite(index, Suite::LATTICE);
+        let fingerprint = |it: &Signer| Owner::from(it.keys()).fingerprint();
+        let (holder, old) = (Holder::Account(id), fingerprint(&net.accounts.signer(3)));
+        let grant = Grant { holder, old, new: fingerprint(&new) };
+        let list = Grants::new([grant]);
+        net.localnet.enact(Change::Grants(list.tree()), Terms::default()).await.unwrap();
+        with_keys(&net, 3, new.clone()).claiming(new.keys().into(), list.path_of(&grant).unwrap())
+    };
+    let (thief, path) = (token(&net, &grant_to(4).await).await, paths::fill(paths::ACCOUNT, id));
+    get(&net, &thief, &path).await.ok();
+    grant_to(5).await;
+    get(&net, &thief, &path).await.assert_error(401, "not_permitted");
 }
 
 async fn name_the_issuer(net: &Net) {
@@ -225,8 +250,10 @@ async fn measure_the_time_of_true_and_false_guesses() {
     let (secrets, bank) = (secrets(&net).await, token(&net, &account(&net, 2)).await);
     for question in questions(&net, &secrets) {
         let mut times = [Vec::new(), Vec::new()];
-        for (round, turn) in itertools::iproduct!(0..rounds.parse().unwrap(), [0usize, 1]) {
-            let guess = (round + turn) % 2;
+        for (round, turn) in itertools::iproduct!(0..rounds.parse::<u32>().unwrap(), [0usize, 1]) {
+            // A fixed order would beat against the node's timers.
+            let guess =
+                (usize::from(Hash::of(Domain::new("keyturn/1/test"), &round).0[0]) + turn) % 2;
             let (request, began) = ((question.ask)(guess == 1), Instant::now());
             whole(request, &bank).await;
             times[guess].push(began.elapsed());

@@ -96,3 +96,47 @@ fn with_a_client_ca_only_a_caller_with_its_certificate_and_the_token_pays() {
     assert_eq!(balance(&sandbox), 1000);
     assert_eq!((status(&format!("{token} {own}")), balance(&sandbox)), ("200".into(), 999));
 }
+
+#[test]
+#[ignore = "needs openssl and python3"]
+fn a_callers_certificate_that_has_ended_keeps_no_connection_and_resumes_none() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let new = "openssl req -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes";
+    shell(
+        &sandbox,
+        &format!(
+            r#"{new} -x509 -subj /CN=ca -keyout ca.key -out ca.pem
+            {new} -x509 -subj /CN=gateway -keyout gateway.key -out gateway.pem
+            {new} -subj /CN=core -keyout core.key -out core.csr -addext extendedKeyUsage=clientAuth
+            printf '%s\n' '[ca]' database=index new_certs_dir=. rand_serial=yes default_md=sha256 \
+                copy_extensions=copy policy=any '[any]' commonName=supplied > ca.cnf; touch index"#
+        ),
+    );
+    let tls = "--tls-certificate gateway.pem --tls-key gateway.key --client-ca ca.pem";
+    let gateway = Gateway::start(&sandbox, &format!("--from bank {tls}"));
+    let caller = r#"
+import http.client, socket, ssl, sys, time
+tls = ssl._create_unverified_context(certfile="core.pem", keyfile="core.key")
+def connect(session=None):
+    link = http.client.HTTPConnection("127.0.0.1")
+    link.auto_open = False
+    link.sock = tls.wrap_socket(socket.create_connection(("127.0.0.1", int(sys.argv[1]))), session=session)
+    return link
+def is_served(link):
+    try:
+        link.request("GET", "/healthz")
+        return bool(link.getresponse().read())
+    except (OSError, http.client.HTTPException):
+        return False
+link = connect()
+first, session = is_served(link), link.sock.session
+lasts = all(is_served(link) and not time.sleep(0.2) for _ in range(200))
+print(first, lasts, is_served(connect(session)))
+"#;
+    fs::write(sandbox.path("caller.py"), caller).unwrap();
+    let port = gateway.url.rsplit(':').next().unwrap();
+    let issue = "openssl ca -batch -config ca.cnf -name ca -cert ca.pem -keyfile ca.key -in core.csr \
+        -out core.pem -enddate $(date -u -d '+20 seconds' +%Y%m%d%H%M%SZ) 2> issued";
+    let said = shell(&sandbox, &format!("{issue}; python3 caller.py {port}"));
+    assert_eq!(said.trim(), "True False False");
+}

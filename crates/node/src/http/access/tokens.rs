@@ -27,12 +27,12 @@ const SEAL_BYTES: usize = 32;
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 enum Bearer {
     Overseer(Overseer),
-    /// With the fingerprint of the account's keys. A claimant counts only while those are frozen, and a
-    /// holder only while they are not.
+    /// With the fingerprint of the account's keys. A holder counts only while those are not frozen. A
+    /// claimant counts only while they are, and while the list of grants has the root that it has shown.
     Account {
         id: AccountId,
         keys: Hash,
-        is_claimant: bool,
+        grants: Option<Hash>,
     },
 }
 
@@ -83,11 +83,11 @@ impl Doorkeeper {
             }
             let mut own = Vec::new();
             for bearer in bearers.iter().flatten() {
-                let (state, &Bearer::Account { id, keys, is_claimant }) = (state?, bearer) else {
+                let (state, &Bearer::Account { id, keys, grants }) = (state?, bearer) else {
                     continue;
                 };
                 let counts = |it: &Account| {
-                    it.keys.fingerprint() == keys && is_frozen(state, it) == is_claimant
+                    it.keys.fingerprint() == keys && grants_to_claim_by(state, it) == grants
                 };
                 own.extend(state.account(&id).filter(counts).map(|it| (id, it.standing.asset())));
             }
@@ -140,12 +140,17 @@ impl Doorkeeper {
 
 pub fn outlook(Applied { state, .. }: &Applied) -> Outlook {
     let governance = state.governance();
-    Outlook::new(state.committee(), governance.new_seats(), governance.statuses())
+    Outlook::new(state.committee(), governance.approved_seats(), governance.statuses())
 }
 
 pub fn is_frozen(state: &State, account: &Account) -> bool {
     state.governance().statuses().of(account.keys.suites()) == AccountStatus::Frozen
         || account.standing.is_locked()
+}
+
+/// The root of the grants in force, if `account` is frozen.
+fn grants_to_claim_by(state: &State, account: &Account) -> Option<Hash> {
+    is_frozen(state, account).then(|| state.governance().grants().root)
 }
 
 /// What a pass gets for the account `id` if the signatures of the grounds are right. Any one holder of a
@@ -157,7 +162,7 @@ fn claim_to<'a>(
 ) -> Option<(Result<Bearer, ApiError>, Grounds<'a>)> {
     let account = state.account(&id)?;
     let (keys, is_frozen) = (account.keys.fingerprint(), is_frozen(state, &account));
-    let bearer = Bearer::Account { id, keys, is_claimant: is_frozen };
+    let bearer = Bearer::Account { id, keys, grants: grants_to_claim_by(state, &account) };
     let by_a_holder = |owner: &Owner| owner.holders().iter().find_map(|it| proofs.of(it));
     let is_granted = |(new, path): &&(Owner, _)| {
         let granted = Grant { holder: Holder::Account(id), old: keys, new: new.fingerprint() };

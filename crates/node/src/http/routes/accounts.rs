@@ -1,6 +1,7 @@
 //! Balances.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::{Extension, Json};
@@ -13,9 +14,12 @@ use keyturn_chain::{AccountId, AccountProof, Amount, Header, TransferId, decode,
 
 use super::transfers::require_at_most;
 use crate::http::App;
-use crate::http::access::{Need, Sight, is_frozen};
+use crate::http::access::{Cover, Need, Sight, is_frozen};
 use crate::http::extract::{Answer, HeldBlocks, Path, Payload, Query, malformed, typed};
 use crate::reader::Reader;
+
+/// To find another's hold takes a little longer than to find none.
+const HOLDS_COVER: Duration = Duration::from_millis(1);
 
 /// An account's balance, with its proof.
 #[utoipa::path(
@@ -197,11 +201,15 @@ pub async fn holds(
 ) -> Answer {
     let ids: Vec<TransferId> = decode(&payload.bytes).map_err(malformed)?;
     require_at_most(MAX_HOLDS, "holds", ids.len())?;
-    let (header, open, (state, nodes)) = blocks.accepting(Some(true)).await?.ledger(|at| {
+    let (reader, cover) = (blocks.accepting(Some(true)).await?, Cover::of(HOLDS_COVER));
+    let (header, open, (state, nodes)): (_, Vec<_>, _) = reader.ledger(|at| {
         let open = ids.iter().filter_map(|id| at.state.hold_with_slot(id));
         let shown = open.filter(|(_, hold)| sight.meets(Need::Hold(&hold.pledge))).collect();
         (at.header.clone(), shown, at.state.hold_tree())
     })?;
+    if open.len() < ids.len() && sight != Sight::Everything {
+        cover.end().await;
+    }
     let proofs = header.and_then(|header| HoldProofs::new(header, state, open, nodes));
     Ok(typed(BINARY, encode(&proofs)))
 }
