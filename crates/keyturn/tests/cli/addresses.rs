@@ -5,12 +5,11 @@ use keyturn::localnet::{Localnet, free_ports};
 use keyturn_node::Config;
 use rustix::process::Signal;
 
-use crate::support::{Sandbox, ask, quick, until, wait_blocks};
+use crate::closure::{observed, scrape};
+use crate::support::{Sandbox, quick, until, wait_blocks};
 
 fn links(net: &Localnet, index: usize) -> Option<usize> {
-    let url = format!("{}/metrics", net.network.validators[index].api);
-    let client = reqwest::Client::builder().no_proxy().build().unwrap();
-    let text = ask(async { Ok(client.get(url).send().await?.text().await?) }).ok()?;
+    let text = scrape(&observed(net, index))?;
     text.lines().find_map(|line| line.strip_prefix("keyturn_p2p_validators ")?.parse().ok())
 }
 

@@ -74,7 +74,7 @@ fn an_anchor_changes_no_receipt_file_and_hides_no_old_block() {
     }
 
     let anchors = Some(sandbox.path("state-home/keyturn"));
-    let options = Options { anchors, ..Options::default() };
+    let options = Options { anchors, passes: sandbox.observers_passes(), ..Options::default() };
     let light = Light::with_options(net.genesis().unwrap(), None, &net.network.apis(), options);
     let (mut commits, tip) = (light.unwrap().commits(Height(1), true), height(&net, 0));
     let every_block = async {

@@ -9,6 +9,7 @@ use keyturn_client::{Answer, Client, Payment, Wallet};
 use keyturn_payments::terms::Terms;
 use serde_json::Value;
 
+use crate::closure::{Why, open};
 use crate::operators::{activation, api, pass};
 use crate::paying::{short_window, write_payments};
 use crate::relay::{Fault, LOG, Relay};
@@ -51,7 +52,7 @@ fn draw(sandbox: &Sandbox, sum: u64, out: &str) {
 
 #[test]
 fn holds_settle_once_and_only_under_the_terms_that_their_payers_saw() {
-    let (sandbox, _net) = with_bank(&quick(1));
+    let (sandbox, _net) = with_bank(&open(Why::TermsCheck, quick(1)));
     draw(&sandbox, 5005, "terms");
     draw(&sandbox, 1, "forged");
     sandbox.ok("terms hold terms --from test:1 --seconds 600");
@@ -81,7 +82,7 @@ fn holds_settle_once_and_only_under_the_terms_that_their_payers_saw() {
 
 #[test]
 fn changed_terms_under_a_settled_name_are_not_called_settled_and_pay_nothing() {
-    let (sandbox, _net) = with_bank(&quick(1));
+    let (sandbox, _net) = with_bank(&open(Why::TermsCheck, quick(1)));
     draw(&sandbox, 100, "terms");
     for payer in [1, 2] {
         sandbox.ok(&format!("terms hold terms --from test:{payer} --seconds 600"));
@@ -123,7 +124,7 @@ fn a_node_that_hides_a_settlement_cannot_have_changed_terms_paid() {
 
 #[test]
 fn joint_accounts_hold_and_settle_terms_by_drafts() {
-    let (sandbox, _net) = with_bank(&quick(1));
+    let (sandbox, _net) = with_bank(&open(Why::TermsCheck, quick(1)));
     for holder in ["ann", "bob"] {
         sandbox.ok(&format!("account new {holder} --suite classical"));
     }
@@ -156,6 +157,7 @@ fn a_dated_settler_withdraws_a_drafted_attempt_and_sends_the_next() {
         sandbox.ok(&format!("terms hold dated --from {payer} --seconds 600"));
     }
     sandbox.ok("terms settle dated --from house --draft draft");
+    sandbox.speak_for("house");
     sandbox.ok("payment cancel draft --out withdrawal");
     sandbox.ok("payment sign withdrawal --from house --out withdrawal");
     sandbox.ok("payment submit withdrawal");
@@ -164,7 +166,8 @@ fn a_dated_settler_withdraws_a_drafted_attempt_and_sends_the_next() {
 
 #[test]
 fn a_check_at_pruned_nodes_says_what_the_state_proves_and_no_more() {
-    let (sandbox, net) = with_bank(&Init { body_blocks: Some(1), ..short_window(1) });
+    let (sandbox, net) =
+        with_bank(&open(Why::TermsCheck, Init { body_blocks: Some(1), ..short_window(1) }));
     let [a, b, c] = ["alder", "birch", "cedar"].map(|name| {
         sandbox.ok(&format!("account new {name} --suite classical"));
         let mut opened = sandbox.ok(&format!("account open {name} --from bank --amount 100"));
@@ -225,7 +228,7 @@ fn terms_whose_payers_are_all_dated_settle_once() {
 
 #[test]
 fn a_dated_payment_under_the_reference_of_a_hold_leaves_that_hold_missing() {
-    let (sandbox, _net) = with_bank(&quick(1));
+    let (sandbox, _net) = with_bank(&open(Why::TermsCheck, quick(1)));
     sandbox.ok("account new dated --dated");
     let dated = sandbox.ok("account open dated --from test:0 --amount 9")["receiver"].take();
     let bank = sandbox.ok("account show bank")["id"].take();
@@ -238,7 +241,7 @@ fn a_dated_payment_under_the_reference_of_a_hold_leaves_that_hold_missing() {
 
 #[test]
 fn terms_are_not_ready_while_a_party_is_suspended_or_their_settler_lacks_money() {
-    let (sandbox, net) = with_bank(&quick(1));
+    let (sandbox, net) = with_bank(&open(Why::TermsCheck, quick(1)));
     activation(&sandbox, &net, &pass(&sandbox, 0..1, "--asset EUR --decimals 2 --issuer test:0"));
     draw(&sandbox, 6008, "terms");
     for payer in [1, 2] {
@@ -289,7 +292,7 @@ fn send_unchecked(sandbox: &Sandbox, net: &Localnet, payments: &[Payment]) {
 
 #[test]
 fn terms_are_judged_by_their_holds_if_their_settler_has_used_up_their_name() {
-    let (sandbox, net) = with_bank(&quick(1));
+    let (sandbox, net) = with_bank(&open(Why::TermsCheck, quick(1)));
     draw(&sandbox, 5, "terms");
     for payer in ["test:1", "test:2"] {
         sandbox.ok(&format!("terms hold terms --from {payer} --seconds 600"));
@@ -308,7 +311,7 @@ fn terms_are_judged_by_their_holds_if_their_settler_has_used_up_their_name() {
 #[test]
 #[should_panic(expected = "the terms are stopped")]
 fn known_limit_terms_survive_another_order_under_a_legs_reference() {
-    let (sandbox, _net) = with_bank(&quick(1));
+    let (sandbox, _net) = with_bank(&open(Why::TermsCheck, quick(1)));
     draw(&sandbox, 5, "terms");
     sandbox.run("transfer --from test:1 --to bank --amount 1 --reference CYCLE/1");
     assert_eq!(sandbox.run("terms check terms").1["state"], "waiting", "the terms are stopped");

@@ -9,6 +9,7 @@ use keyturn_api::{ErrorCode, paths};
 use keyturn_crypto::Suite;
 use serde_json::{Value, json};
 
+use crate::closure::observed;
 use crate::operators::{activation, pass};
 use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, at_version, height, quick, until, wait_blocks};
@@ -202,7 +203,7 @@ fn a_node_that_starts_in_a_halt_is_audited_and_exported_as_far_as_it_holds_block
     for suite in ["ed25519", "hybrid"] {
         let sandbox = Sandbox::new();
         let net = sandbox.network(&Init { keep_certificates: true, ..quick(2) });
-        let node = net.node(0).unwrap();
+        let node = observed(&net, 0);
         let url = node.url();
         sandbox.ok(&format!("localnet migrate --dir net --suite {suite}"));
         let paid =

@@ -7,13 +7,14 @@ use keyturn_chain::{Action, Amount, Reference};
 use keyturn_client::Payment;
 use serde_json::{Value, json};
 
+use crate::closure::{Why, open};
 use crate::operators::{activation, pass};
 use crate::support::{Sandbox, quick, until};
 
 #[test]
 fn the_first_asset_gets_a_code_and_an_issuer_whose_orders_count_once() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(1));
+    let net = sandbox.network(&open(Why::NewcomersAsset, quick(1)));
     let propose = "schedule propose --home net/node0 --decimals 2 --asset";
     sandbox.ok("account new plain");
     sandbox.fails("bad_input", &format!("{propose} USD --issuer plain"));
@@ -44,6 +45,7 @@ fn the_first_asset_gets_a_code_and_an_issuer_whose_orders_count_once() {
 fn a_hold_verifies_as_paid_only_once_it_is_accepted_and_only_for_its_own_invoice() {
     let sandbox = Sandbox::new();
     let _net = sandbox.network(&quick(1));
+    sandbox.speak_for("shop");
     sandbox.ok("account new shop --dated");
     sandbox.ok("account open shop --from test:1 --amount 0");
     let hold = |name: &str, seconds| {

@@ -9,6 +9,7 @@ use keyturn_api::ErrorCode;
 use keyturn_client::Light;
 use serde_json::Value;
 
+use crate::closure::{Why, open};
 use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, height, quick, until, wait_blocks};
 
@@ -44,6 +45,7 @@ fn beside_a_node_that_is_cut_off_the_newest_answer_wins() {
 fn the_state_of_a_halted_chain_is_given_only_to_those_who_ask_for_it() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(2));
+    sandbox.speak_for("test:0");
     let paid = sandbox.ok(&format!("{PAY} --node {}", net.network.validators[0].api));
     net.kill(&[1]).unwrap();
     until("the halt shows", || sandbox.run("account show test:1").0 == 1);
@@ -92,7 +94,7 @@ fn a_node_that_comes_back_ends_a_read_while_another_stays_silent() {
 fn a_node_of_another_network_is_named_as_the_cause() {
     let (sandbox, other) = (Sandbox::new(), Sandbox::new());
     sandbox.stopped_network(&quick(1));
-    let api = other.network(&quick(1)).network.validators[0].api.clone();
+    let api = other.network(&open(Why::OtherNetwork, quick(1))).network.validators[0].api.clone();
     for command in [PAY, "account show test:0", &format!("receipt get {}", "0".repeat(64))] {
         let refusal = sandbox.fails("bad_answer", &format!("{command} --node {api}"));
         assert!(refusal.contains("another network"), "{refusal}");

@@ -7,6 +7,7 @@ use keyturn_chain::format_time;
 use keyturn_crypto::ProtocolVersion;
 use serde_json::Value;
 
+use crate::closure::{Why, open};
 use crate::gateway::{Gateway, ok, orders};
 use crate::operators::{api, get, pass};
 use crate::relay::{Fault, Relay};
@@ -29,7 +30,7 @@ pub fn shift_clock(command: &mut std::process::Command, offset: &str) {
 }
 
 /// The answer of a command whose clock is off by `offset`.
-fn with_clock(sandbox: &Sandbox, offset: &str, words: &str) -> Value {
+pub fn with_clock(sandbox: &Sandbox, offset: &str, words: &str) -> Value {
     let mut command = sandbox.command(BINARY);
     shift_clock(&mut command, offset);
     let output = command.arg("--json").args(words.split(' ')).output().unwrap();
@@ -40,7 +41,7 @@ fn with_clock(sandbox: &Sandbox, offset: &str, words: &str) -> Value {
 fn launch_late(sandbox: &Sandbox, age: &str, validators: usize) -> Localnet {
     let port = keyturn::localnet::free_ports(2 * validators as u16).unwrap();
     let init = format!("localnet init --dir net --validators {validators} --base-port {port}");
-    with_clock(sandbox, &format!("-{age}"), &format!("{init} --accounts 10"));
+    with_clock(sandbox, &format!("-{age}"), &format!("{init} --accounts 10 --closed"));
     let net = Localnet::open(&sandbox.path("net")).unwrap().with_binary(BINARY);
     crate::support::start_until_voting(&net);
     crate::support::wait_blocks(&net, 0, 1);
@@ -72,7 +73,7 @@ fn statements_by_date_list_each_payment_once_after_the_time_was_set_back() {
     const DAY_MS: u64 = 86_400_000;
     let (sandbox, start_ms) = (Sandbox::new(), now_ms());
     let init = Init { protocol_version: Some(ProtocolVersion::usual()), ..quick(4) };
-    let net = sandbox.network(&init);
+    let net = sandbox.network(&open(Why::WrongClock, init));
     let pay = |name: &str| sandbox.ok(&format!("{PAY}-{name}"));
     let before = pay("before");
     net.stop(&net.all()).unwrap();
@@ -108,7 +109,7 @@ fn statements_by_date_list_each_payment_once_after_the_time_was_set_back() {
 #[test]
 fn a_dated_account_whose_floor_is_left_in_the_future_pays_with_no_creation_time() {
     let sandbox = Sandbox::new();
-    let net = sandbox.stopped_network(&crate::paying::short_window(1));
+    let net = sandbox.stopped_network(&open(Why::WrongClock, crate::paying::short_window(1)));
     with_clock(&sandbox, "+30d", "localnet up --dir net");
     sandbox.ok("account new bank --suite classical --dated");
     let ahead = sandbox.ok("account open bank --from test:0 --amount 9")["time"].as_u64().unwrap();
@@ -132,7 +133,7 @@ fn a_dated_account_whose_floor_is_left_in_the_future_pays_with_no_creation_time(
 #[test]
 fn a_slow_clock_does_not_take_a_liars_old_state_in_a_halt() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(1));
+    let net = sandbox.network(&open(Why::WrongClock, quick(1)));
     let liar = Relay::new(api(&net, 0), "/accounts/", crate::current_state::frozen());
     let show = format!("account show test:1 --network net/network.json --node {}", liar.url);
     with_clock(&sandbox, "-1h", &show);

@@ -7,6 +7,7 @@ use keyturn::commands::block_on;
 use keyturn::localnet::{Killed, free_ports};
 use serde_json::Value;
 
+use crate::closure::{Why, open};
 use crate::gateway::{Gateway, http, ok, orders, send};
 use crate::operators::api;
 use crate::signer::{Signer, move_key};
@@ -35,7 +36,7 @@ fn a_signer_serves_every_metric_that_its_alerts_name() {
 #[ignore = "needs prometheus and promtool"]
 fn prometheus_has_a_number_for_each_query_of_the_dashboard() {
     let sandbox = Sandbox::new();
-    let net = sandbox.stopped_network(&quick(1));
+    let net = sandbox.stopped_network(&open(Why::Scraper, quick(1)));
     let (_signer, signer_address) = Signer::with_metrics(&sandbox);
     move_key(&sandbox);
     block_on(net.up()).unwrap();

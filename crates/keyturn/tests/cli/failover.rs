@@ -11,7 +11,7 @@ use keyturn_api::{AccountRecord, ErrorCode, JointProgress, paths};
 use keyturn_chain::{
     Action, Amount, Header, Height, Order, Outcome, Reason, Reference, StatementPage, Transfer,
 };
-use keyturn_client::{Answer, Client, Light, Options, Pending};
+use keyturn_client::{Answer, Client, Light, Options, Passes, Passholder, Pending};
 
 use crate::relay::{Fault, HISTORY, Relay};
 use crate::support::{DEADLINE, Sandbox, quick, until};
@@ -24,12 +24,14 @@ fn with_client<T>(
 ) -> T {
     let accounts = TestAccounts::read(&net.dir).unwrap();
     let (signer, sender, receiver) = (accounts.signer(0), accounts.id(0), accounts.id(1));
+    let (passes, own) = (Passes::default(), signer.clone());
+    passes.add(Passholder::with_signers(Some(sender), move || Ok(vec![own.clone()])));
     let story = async {
         let light = Light::with_options(
             net.genesis()?,
             None,
             nodes,
-            Options { anchors: None, ..Options::default() },
+            Options { anchors: None, passes, ..Options::default() },
         )?;
         let client = Client::start(light.clone());
         light.tip().await?;
@@ -191,7 +193,11 @@ fn the_commit_stream_has_no_gap_while_its_nodes_fail_in_turn() {
     let net = sandbox.network(&quick(4));
     with_client(&net, &net.network.apis()[..2], async |client, payment| {
         let paid_at = settled(client.submit(payment(), None)).await.height;
-        let (mut commits, mut paused) = (client.light().commits(Height(1), true), 0);
+        let options =
+            Options { anchors: None, passes: sandbox.observers_passes(), ..Options::default() };
+        let reader =
+            Light::with_options(net.genesis().unwrap(), None, &net.network.apis()[..2], options);
+        let (mut commits, mut paused) = (reader.unwrap().commits(Height(1), true), 0);
         for height in 1..paid_at.0 + 30 {
             if height > paid_at.0 && height % 10 == 0 {
                 net.resume(&[paused]).unwrap();

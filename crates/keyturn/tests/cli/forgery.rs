@@ -191,7 +191,7 @@ fn no_changed_or_missing_byte_of_a_proof_goes_unnoticed() {
     wait_blocks(&net, 0, 25);
     let anchor = sandbox.ok("checkpoint take --min-nodes 1 --out anchor")["checkpoint"].take();
     sandbox.ok(&format!(
-        "checkpoint prove --transfer {} --checkpoint anchor --out by-hashes",
+        "checkpoint prove --transfer {} --checkpoint anchor --out by-hashes --as test:0",
         id.as_str().unwrap()
     ));
 

@@ -74,6 +74,7 @@ fn a_full_disk_stops_the_node_with_the_cause_and_loses_no_acknowledged_transfer(
         return eprintln!("skipped: this system does not let a test mount a small disk");
     }
     let net = sandbox.stopped_network(&quick(1));
+    sandbox.speak_for("test:0");
     let mut script = with_own_mounts(&sandbox, &format!("{MOUNT} && {RUN}"));
     let mut node = script.stdin(Stdio::piped()).spawn().unwrap();
     until("it votes", || reason(&net, 0).is_none());

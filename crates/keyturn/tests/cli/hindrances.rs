@@ -5,6 +5,7 @@ use std::fs;
 use keyturn::localnet::{Init, Localnet, free_ports};
 use serde_json::Value;
 
+use crate::closure::{observed, scrape};
 use crate::operators::{get, pass};
 use crate::signer::succeed;
 use crate::support::{BINARY, Sandbox, ask, quick, reason, until, wait_blocks};
@@ -151,9 +152,7 @@ fn a_validator_that_is_about_to_leave_lacks_no_key() {
     let net = sandbox.voting_network(&Init { epoch_blocks: Some(7200), ..quick(5) });
     pass(&sandbox, 0..4, "--remove 4");
     until("it sees the proposal", || get(&net, 4, "/v1/schedule")["pending"].is_object());
-    let url = format!("{}/metrics", net.node(4).unwrap().url());
-    let client = reqwest::Client::builder().no_proxy().build().unwrap();
-    let metrics = ask(async { Ok(client.get(url).send().await?.text().await?) }).unwrap();
+    let metrics = scrape(&observed(&net, 4)).unwrap();
     assert!(metrics.contains("\nkeyturn_pending_unregistered 0"));
     assert!(metrics.contains("\nkeyturn_start_time_seconds 1"));
 }

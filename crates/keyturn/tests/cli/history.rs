@@ -71,12 +71,14 @@ pub fn new_home(sandbox: &Sandbox, name: &str, peers: &[String], options: &str) 
     ));
 }
 
+/// The test reads the node that this returns as an observer.
 pub fn start_home(sandbox: &Sandbox, net: &Localnet, name: &str) -> (Home, Node) {
     let home = Home::new(sandbox.path(name));
     let process = keyturn::localnet::Process { home: home.clone(), log: home.dir().join("log") };
     let deadline = std::time::Instant::now() + net.timeout;
     process.await_start(process.spawn(Path::new(BINARY)).unwrap(), deadline).unwrap();
-    let node = Node::new(&home.config().unwrap().api_url()).unwrap();
+    let url = home.config().unwrap().api_url();
+    let node = Node::with_passes(&url, sandbox.observers_passes(), None).unwrap();
     // A node locks its home before it listens.
     until("it answers", || status(&node).is_some());
     (home, node)
@@ -183,6 +185,7 @@ fn damage_to_any_old_data_is_mended_from_peers() {
 fn a_client_finds_the_archive_for_what_the_validators_have_pruned() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&Init { window_blocks: Some(40), body_blocks: Some(1), ..quick(1) });
+    sandbox.speak_for("test:0");
     let ((_, archive), validator) = (follower(&sandbox, &net, "archive", ""), net.node(0).unwrap());
     let both = format!("--node {},{}", validator.url(), archive.url());
     let pay = "transfer --from test:0 --to test:1 --reference rent --amount 1";

@@ -15,6 +15,7 @@ use keyturn_ledger::{Batch, Bundle};
 use keyturn_mesh::{Allowance, Credentials, Encoded};
 use keyturn_protocol::{Cargo, Consensus, Feed, Item, Message, To, Want, sync};
 
+use crate::closure::{Why, observed, open, scrape};
 use crate::peer::TestPeer;
 use crate::support::{Sandbox, height, quick, until, wait_blocks};
 
@@ -24,11 +25,7 @@ const HONEST: [usize; 3] = [0, 1, 2];
 const EVERYONE: To = To::Validators { first: None };
 
 pub fn metric(net: &Localnet, index: usize, name: &str) -> u64 {
-    use std::io::{Read, Write};
-    let address = net.network.validators[index].api.trim_start_matches("http://");
-    let (mut stream, mut text) = (TcpStream::connect(address).unwrap(), String::new());
-    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
-    stream.read_to_string(&mut text).unwrap();
+    let text = scrape(&observed(net, index)).unwrap();
     let value = text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
     value.unwrap_or_else(|| panic!("no metric {name}"))
 }
@@ -37,7 +34,8 @@ pub fn metric(net: &Localnet, index: usize, name: &str) -> u64 {
 /// has reached `dose`. The other three are all needed for each commit.
 fn withstands<A: FnMut()>(dose: (&str, u64), attack: impl FnOnce(&Localnet) -> A + Send) {
     let sandbox = Sandbox::new();
-    let net = sandbox.voting_network(&Init { accounts: Some(20_000), ..quick(4) });
+    let net = sandbox
+        .voting_network(&open(Why::AnyoneReads, Init { accounts: Some(20_000), ..quick(4) }));
     net.stop(&[3]).unwrap();
     let is_over = AtomicBool::new(false);
     thread::scope(|scope| {

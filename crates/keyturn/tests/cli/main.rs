@@ -11,6 +11,7 @@ mod ceremony;
 mod clearing;
 mod closed;
 mod closed_keys;
+mod closed_limits;
 mod closure;
 mod copied_records;
 mod current_state;

@@ -2,19 +2,24 @@
 
 use std::fs;
 
-use keyturn::localnet::Localnet;
+use keyturn::localnet::{Init, Localnet};
 use keyturn_api::{Encoded, RegisterRecord};
 use keyturn_chain::Row;
 use serde_json::{Value, json};
 
+use crate::closure::{Why, open};
 use crate::operators::{activation, pass};
 use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, at_version, quick};
 
 /// `test:0` is its issuer, and the wallet `bank` has an account.
 fn network(version: u16) -> (Sandbox, Localnet) {
+    network_of(&at_version(version, quick(1)))
+}
+
+fn network_of(init: &Init) -> (Sandbox, Localnet) {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&at_version(version, quick(1)));
+    let net = sandbox.network(init);
     activation(&sandbox, &net, &pass(&sandbox, 0..1, "--asset EUR --decimals 2 --issuer test:0"));
     sandbox.ok("account new bank");
     sandbox.ok("account open bank --from test:0 --amount 50");
@@ -144,7 +149,7 @@ fn no_missing_or_outdated_file_takes_the_place_of_the_published_one_unless_that_
 
 #[test]
 fn a_lock_stops_a_thief_who_has_changed_the_keys_and_the_owner_gets_a_new_message_key() {
-    let (sandbox, net) = network(7);
+    let (sandbox, net) = network_of(&open(Why::MissingKeys, quick(1)));
     sandbox.ok("member add bank --agent BNPAFRPP --from test:0");
     let stolen_key = sandbox.ok("member key --from bank")["message_key"].take();
     sandbox.snapshot("bank", "thief");

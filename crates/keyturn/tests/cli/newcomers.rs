@@ -7,6 +7,7 @@ use std::{fs, thread};
 use keyturn::localnet::{Init, free_ports};
 use keyturn_node::Standing;
 
+use crate::closure::{Why, open};
 use crate::history::{copy, new_home, start_home};
 use crate::operators::pass;
 use crate::support::{
@@ -72,7 +73,7 @@ fn a_new_machine_with_new_keys_votes_though_the_old_one_voted_until_the_activati
     // Every quorum needs validator 0.
     let weights = sandbox.path("weights.csv");
     fs::write(&weights, "validator,operator,weight\n0,a,2\n1,b,1\n2,c,1\n3,d,1\n").unwrap();
-    let net = sandbox.network(&Init { weights: Some(weights), ..quick(4) });
+    let net = sandbox.network(&open(Why::NewMachine, Init { weights: Some(weights), ..quick(4) }));
     let peers = Vec::from_iter(net.network.validators[1..].iter().map(|it| it.p2p.clone()));
     new_home(&sandbox, "new", &peers, "");
     let path = sandbox.path("new/config.toml");

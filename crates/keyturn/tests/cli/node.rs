@@ -151,6 +151,7 @@ fn a_follower_syncs_from_nothing_and_settles_transfers() {
         Config { p2p, api, peers: net.home(0).config().unwrap().peers, ..Config::default() };
     home.write_config(&config).unwrap();
     home.write_genesis(&net.genesis().unwrap()).unwrap();
+    sandbox.let_follow("follower");
     let process = Process { home, log: sandbox.path("follower.log") };
     let child = process.spawn(BINARY.as_ref()).unwrap();
     process.await_start(child, std::time::Instant::now() + net.timeout).unwrap();

@@ -8,6 +8,7 @@ use std::process::Stdio;
 use keyturn::localnet::Init;
 use serde_json::Value;
 
+use crate::closure::{Why, observed, open};
 use crate::support::{Sandbox, quick, until, wait_blocks};
 
 /// Writes `rows` payments of 1 to `test:1` as `day.csv`.
@@ -132,7 +133,10 @@ fn each_row_gets_its_outcome_and_text_stays_text() {
 #[test]
 fn an_account_keeps_its_id_and_money_through_every_suite() {
     let sandbox = Sandbox::new();
-    sandbox.network(&Init { balance: Some(keyturn_chain::Amount(1000)), ..quick(1) });
+    sandbox.network(&open(
+        Why::MissingKeys,
+        Init { balance: Some(keyturn_chain::Amount(1000)), ..quick(1) },
+    ));
     let id = sandbox.ok("account new wallet --suite classical")["id"].take();
     sandbox.fails("bad_input", "account new wallet");
     sandbox.fails("not_found", "account show wallet");
@@ -193,7 +197,7 @@ fn a_file_in_bulks_is_safe_to_kill_and_to_reorder() {
         certificates: None,
         transfers: Some(true),
     };
-    let read = async { Ok(net.node(0)?.commits(&query).await?.next().await?) };
+    let read = async { Ok(observed(&net, 0).commits(&query).await?.next().await?) };
     let body = keyturn::commands::block_on(read).unwrap().unwrap().body.unwrap();
     assert!(body.signature_bytes() < 8 * body.transfers.len());
 }

@@ -2,8 +2,10 @@
 
 use std::fs;
 
+use keyturn::commands::block_on;
 use keyturn::localnet::free_ports;
 use keyturn_api::Status;
+use keyturn_node::Config;
 
 use crate::paying::write_payments;
 use crate::programs::nginx;
@@ -14,8 +16,11 @@ use crate::support::{BINARY, Sandbox, quick};
 #[ignore = "needs nginx"]
 fn every_command_works_through_the_defaults_of_nginx() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(1));
+    let net = sandbox.stopped_network(&quick(1));
     let (port, api) = (free_ports(1).unwrap(), &net.network.validators[0].api);
+    let api_urls = vec![format!("http://127.0.0.1:{port}"), api.clone()];
+    net.home(0).write_config(&Config { api_urls, ..net.home(0).config().unwrap() }).unwrap();
+    block_on(net.up()).unwrap();
     let site = format!(
         "server {{ listen 127.0.0.1:{port};
              auth_basic node; auth_basic_user_file users; location / {{ proxy_pass {api}; }} }}"

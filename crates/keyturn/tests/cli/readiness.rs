@@ -11,6 +11,7 @@ use keyturn_node::{Config, Home};
 use rustix::process::Signal;
 
 use crate::acceptance::{of_version_5, postponed_because};
+use crate::closure::{Why, open};
 use crate::operators::{activation, api, confirming, get, homes, pass, postponed};
 use crate::signer::{Signer, move_key, operating, succeed};
 use crate::support::{BINARY, Sandbox, height, quick, reason, until, wait_blocks};
@@ -215,7 +216,7 @@ fn start_spare(sandbox: &Sandbox, net: &Localnet) -> Killed {
 #[test]
 fn a_node_whose_signer_makes_its_first_keys_while_it_runs_votes_at_their_activation() {
     let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
-    let net = sandbox.network(&quick(3));
+    let net = sandbox.network(&open(Why::NewMachine, quick(3)));
     let _signer = Signer::init(&sandbox, port);
     copy(&sandbox, "signer/node.json", "spare/signer.json");
     let _spare = start_spare(&sandbox, &net);
@@ -231,7 +232,7 @@ fn a_node_whose_signer_makes_its_first_keys_while_it_runs_votes_at_their_activat
 #[test]
 fn a_copied_home_that_the_next_committee_needs_takes_the_seat_by_its_acceptance() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&of_version_5(3, 20));
+    let net = sandbox.network(&open(Why::NewMachine, of_version_5(3, 20)));
     sandbox.ok("key replace --home net/node2 --out request.json");
     copy(&sandbox, "net/node2/keys/ed25519.1.key", "spare/keys/ed25519.1.key");
     fs::remove_file(sandbox.path("net/node2/keys/ed25519.1.key")).unwrap();
@@ -329,7 +330,7 @@ fn a_node_that_has_stopped_beside_a_thief_reports_ready_for_its_new_keys() {
 #[test]
 fn a_needed_new_seat_that_reaches_only_one_validator_postpones_the_change_until_it_reaches_more() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&of_version_5(3, 20));
+    let net = sandbox.network(&open(Why::NewMachine, of_version_5(3, 20)));
     net.home(2).write_config(&Config { discover: false, ..net.home(2).config().unwrap() }).unwrap();
     let _spare = start_spare(&sandbox, &net);
     sandbox.ok(&format!("key replace --home spare --out request.json --node {}", api(&net, 0)));

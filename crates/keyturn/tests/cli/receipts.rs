@@ -6,6 +6,7 @@ use crate::support::{Sandbox, quick};
 fn the_receipt_of_a_rejected_payment_fails_unless_that_is_allowed() {
     let sandbox = Sandbox::new();
     sandbox.network(&quick(1));
+    sandbox.speak_for("poor");
     sandbox.ok("account new poor --suite classical");
     sandbox.ok("account open poor --from test:0 --amount 5");
     let (_, rejected) =

@@ -3,8 +3,10 @@
 use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
 
+use keyturn::localnet::Init;
 use keyturn_api::ErrorCode;
 
+use crate::closure::{Why, open};
 use crate::operators::api;
 use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, quick};
@@ -12,7 +14,7 @@ use crate::support::{Sandbox, quick};
 #[test]
 fn no_account_is_given_the_keys_that_a_holder_has_replaced() {
     let sandbox = Sandbox::new();
-    sandbox.network(&quick(1));
+    sandbox.network(&open(Why::ReplacedKeys, quick(1)));
     for wallet in ["ann", "bob", "shop"] {
         sandbox.ok(&format!("account new {wallet} --suite classical"));
     }
@@ -42,7 +44,7 @@ fn no_account_is_given_the_keys_that_a_holder_has_replaced() {
 #[test]
 fn a_holder_who_rekeys_while_the_change_waits_is_not_installed() {
     let sandbox = Sandbox::new();
-    sandbox.network(&quick(1));
+    sandbox.network(&open(Why::ReplacedKeys, quick(1)));
     for wallet in ["dee", "eve", "firm"] {
         sandbox.ok(&format!("account new {wallet} --suite classical"));
         sandbox.ok(&format!("account open {wallet} --from test:0 --amount 10"));
@@ -64,7 +66,7 @@ fn a_holder_who_rekeys_while_the_change_waits_is_not_installed() {
 #[test]
 fn no_account_is_given_a_holder_whom_the_named_joint_account_has_replaced() {
     let sandbox = Sandbox::new();
-    sandbox.network(&quick(1));
+    sandbox.network(&open(Why::ReplacedKeys, quick(1)));
     for wallet in ["ann", "cy", "dee"] {
         sandbox.ok(&format!("account new {wallet} --suite classical"));
     }
@@ -81,7 +83,7 @@ fn no_account_is_given_a_holder_whom_the_named_joint_account_has_replaced() {
 #[test]
 fn one_node_of_two_does_not_hide_a_rekey_while_the_other_restarts() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(1));
+    let net = sandbox.network(&open(Why::ReplacedKeys, quick(1)));
     let dee = &*sandbox.ok("account new dee")["id"].as_str().unwrap().to_owned().leak();
     sandbox.ok("account open dee --from test:0 --amount 10");
     std::fs::copy(sandbox.path("dee/account.json"), sandbox.path("dee.json")).unwrap();
@@ -103,7 +105,7 @@ fn one_node_of_two_does_not_hide_a_rekey_while_the_other_restarts() {
 #[test]
 fn an_opening_is_repeated_after_its_wallet_has_rekeyed() {
     let sandbox = Sandbox::new();
-    sandbox.network(&quick(1));
+    sandbox.network(&open(Why::RepeatedOpening, quick(1)));
     sandbox.ok("account new bank --suite classical");
     let open = "account open bank --from test:0 --amount 10 --reference opening";
     let first = sandbox.ok(open);
@@ -113,7 +115,7 @@ fn an_opening_is_repeated_after_its_wallet_has_rekeyed() {
 
 #[test]
 fn a_backup_from_between_the_two_steps_of_a_rekey_reaches_the_money() {
-    let sandbox = open_bank();
+    let sandbox = open_bank_on(&open(Why::MissingKeys, quick(1)));
     sandbox.snapshot("bank", "older");
     let prepared = sandbox.ok("account rekey bank --suite lattice --prepare");
     assert_eq!(sandbox.ok("account show bank")["suite"], "ed25519");
@@ -130,8 +132,12 @@ fn a_backup_from_between_the_two_steps_of_a_rekey_reaches_the_money() {
 }
 
 fn open_bank() -> Sandbox {
+    open_bank_on(&quick(1))
+}
+
+fn open_bank_on(init: &Init) -> Sandbox {
     let sandbox = Sandbox::new();
-    sandbox.network(&quick(1));
+    sandbox.network(init);
     sandbox.ok("account new bank --suite classical");
     sandbox.ok("account open bank --from test:0 --amount 10");
     sandbox
@@ -156,7 +162,7 @@ fn the_first_step_repeated_without_prepare_gives_the_account_no_keys_that_the_ba
 
 #[test]
 fn the_second_step_of_an_earlier_rekey_does_not_bring_replaced_keys_back() {
-    let sandbox = open_bank();
+    let sandbox = open_bank_on(&open(Why::MissingKeys, quick(1)));
     let second_step = prepare(&sandbox);
     sandbox.ok(&second_step);
     assert_eq!(sandbox.ok(&second_step)["changed"], false);

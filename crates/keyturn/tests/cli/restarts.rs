@@ -14,6 +14,7 @@ use keyturn_chain::Checkpoint;
 use keyturn_crypto::Suite;
 use serde_json::Value;
 
+use crate::closure::observed;
 use crate::support::{Sandbox, ask, height, quick, reason, start_until_voting, until, wait_blocks};
 
 /// Runs `faults` under load. Then validator 3 must be needed for a quorum, hold every transfer
@@ -39,7 +40,7 @@ fn survives(faults: impl FnOnce(&Sandbox, &Localnet)) {
     let audit = "audit --genesis net/genesis.json --depth transfers --node";
     let audit = format!("{audit} {}", net.network.validators[3].api);
     until("it has every body", || sandbox.run(&audit).0 == 0);
-    let (node, runtime) = (net.node(3).unwrap(), tokio::runtime::Runtime::new().unwrap());
+    let (node, runtime) = (observed(&net, 3), tokio::runtime::Runtime::new().unwrap());
     for row in outcome.rows.iter().filter(|row| row.height.is_some()) {
         let mut found = None;
         until("its index is built", || {

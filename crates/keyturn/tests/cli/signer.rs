@@ -16,6 +16,7 @@ use keyturn_client::Node;
 use keyturn_node::{Config, Home};
 use rustix::process::Signal;
 
+use crate::closure::observed;
 use crate::docs::run_page;
 use crate::operators::{Traffic, api, get};
 use crate::programs::serving;
@@ -159,7 +160,7 @@ fn a_node_whose_lease_has_run_out_unnoticed_confirms_no_read() {
     let _signer = Signer::init(&sandbox, port);
     move_key(&sandbox);
     block_on(net.up()).unwrap();
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     let is_confirmed = || ask(async { Ok(node.supply().await?) }).is_ok();
     until("it confirms a read", is_confirmed);
 
@@ -334,18 +335,20 @@ fn a_validator_whose_keys_are_only_in_a_token_goes_through_both_migrations() {
 #[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
 fn a_bank_signs_payments_with_keys_that_are_only_in_a_token() {
     let sandbox = Sandbox::new();
-    sandbox.network(&quick(1));
+    let net = sandbox.network(&quick(1));
     let (module, with_token) = with_new_token(&sandbox);
     let with_token = |words: &str| succeed(with_token(words));
     with_token(&format!("account new bank --pkcs11 {module} --token test"));
     sandbox.ok("account open bank --from test:0 --amount 100");
-    sandbox
-        .ok("payment draft --from bank --to test:1 --amount 60 --reference one --out draft.json");
+    with_token(&format!("pass new --as bank --node {} --out bank.pass", api(&net, 0)));
+    sandbox.speak_for("bank.pass");
+    let draft = "payment draft --from bank --to test:1 --amount 60 --reference one";
+    sandbox.ok(&format!("{draft} --out draft.json --as bank.pass"));
     let sign = "payment sign draft.json --from bank --out signed.json";
     assert!(sandbox.fails("bad_input", sign).contains("PIN"));
     with_token(sign);
     sandbox.ok("payment submit signed.json");
-    assert_eq!(sandbox.ok("account show bank")["balance"], "40");
+    assert_eq!(sandbox.observe("account show bank")["balance"], "40");
     assert!(!sandbox.path("bank/keys").exists());
 }
 

@@ -13,22 +13,22 @@ use keyturn_client::{Light, Node, Options, Passes};
 use keyturn_crypto::ProtocolVersion;
 use keyturn_node::Home;
 use keyturn_store::SigningRecord;
+use parking_lot::Mutex;
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::closure::Party;
 use crate::programs::stopped_network;
 pub use crate::programs::{BINARY, DEADLINE};
 use crate::release::{RELEASE_FOLDER, release};
 use crate::scratch::Scratch;
-
-/// These read all accounts, so no bank or wallet runs them on a closed network.
-const AUDITORS_COMMANDS: [&str; 3] = ["audit ", "export ", "account supply"];
 
 /// A temporary directory. Every node whose home is inside is killed when it is dropped.
 pub struct Sandbox {
     scratch: Scratch,
     /// Whether `keyturn` is release 0.4.1 here, and not this build.
     pub(crate) runs_release: AtomicBool,
+    pub(crate) party: Mutex<Party>,
 }
 
 /// A small network with quick blocks and short epochs.
@@ -63,7 +63,8 @@ pub fn before_and_from_version_4(init: Init) -> [Init; 2] {
 
 impl Sandbox {
     pub fn new() -> Self {
-        Self { scratch: Scratch::new(), runs_release: AtomicBool::new(false) }
+        let party = Mutex::default();
+        Self { scratch: Scratch::new(), runs_release: AtomicBool::new(false), party }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -136,14 +137,11 @@ impl Sandbox {
         let _ = fs::remove_dir_all(self.path("state-home"));
     }
 
-    /// `keyturn --json` with `words`, which are split at spaces. An auditor's command runs as the
-    /// network's reader, unless it has an `--as`.
+    /// `keyturn --json` with `words`, which are split at spaces. It has the rights of [`Self::runner_of`].
     pub fn keyturn(&self, words: &str) -> Command {
         let mut command = self.command(self.program());
         command.env("KEYTURN_NETWORK", "net/network.json").args(words.split_whitespace());
-        if AUDITORS_COMMANDS.iter().any(|it| words.starts_with(it)) && !words.contains("--as ") {
-            command.args(self.as_reader().split_whitespace());
-        }
+        command.args(self.runner_of(words).iter().flat_map(|who| ["--as", who]));
         command.arg("--json");
         command
     }

@@ -133,9 +133,9 @@ fn neither_a_signer_nor_a_copy_of_a_wallet_erases_the_wallets_keys_in_their_toke
 
     sandbox.ok("account open bank --from test:0 --amount 100");
     overlap_two_rekeys(&token);
-    sandbox.ok("payment draft --from bank --to test:1 --amount 60 --reference a --out draft.json");
+    token.ok("payment draft --from bank --to test:1 --amount 60 --reference a --out draft.json");
     token.ok("payment sign draft.json --from bank --out signed.json");
-    sandbox.ok("payment submit signed.json");
+    token.ok("payment submit signed.json");
 }
 
 #[test]
@@ -190,10 +190,11 @@ fn a_wallet_of_release_0_2_does_not_sign_for_another_holder_in_its_token() {
     copy("wallet/account.json", "bob/account.json");
     sandbox.ok("account new joint --threshold 1 --holder ann bob");
     sandbox.ok("account open joint --from test:0 --amount 10");
-    sandbox.ok("payment draft --from joint --to test:1 --amount 1 --again --out draft");
+    sandbox.speak_for_holder("bob", "joint");
+    token.ok("payment draft --from joint --to test:1 --amount 1 --again --out draft");
     assert!(token.refusal("payment sign draft --from ann --out draft").contains("no holder"));
     token.ok("payment sign draft --from bob --out draft");
-    sandbox.ok("payment submit draft");
+    token.ok("payment submit draft");
 }
 
 #[test]
@@ -346,7 +347,7 @@ fn a_wallet_in_a_token_gets_its_new_keys_there() {
     sandbox.ok("account open bank --from test:0 --amount 100");
     token.ok("account rekey bank --without-backup --suite classical");
     activation(&sandbox, &net, &pass(&sandbox, 0..1, "--classical-accounts frozen"));
-    until("it is frozen", || sandbox.ok("account show bank")["frozen"] == true);
+    until("it is frozen", || sandbox.observe("account show bank")["frozen"] == true);
     let printed = token.ok("account replace bank");
     let row: Value = serde_json::from_str(printed.lines().next().unwrap()).unwrap();
     let cells = ["holder", "old_keys", "new_keys"].map(|field| row[field].as_str().unwrap());
@@ -377,7 +378,7 @@ fn a_wallet_pays_straight_from_its_token_and_a_failure_to_sign_sends_nothing() {
     assert!(token.ok(rent).contains(r#""earlier":false"#));
     crate::paying::write_payments(&sandbox, 300);
     token.ok("pay day.csv --from bank");
-    assert_eq!(sandbox.ok("account show bank")["balance"], "699");
+    assert_eq!(sandbox.observe("account show bank")["balance"], "699");
 }
 
 #[test]
@@ -451,7 +452,7 @@ fn a_gateway_with_several_holders_in_one_token_outlasts_its_faults() {
         until("it pays again", || gateway.pay(&payment).0 == 200);
         ok(gateway.pay(&order(&format!("NEXT-{number}"), 1)));
     }
-    assert_eq!(sandbox.ok("account show bank")["balance"], "991");
+    assert_eq!(sandbox.observe("account show bank")["balance"], "991");
 }
 
 #[test]

@@ -10,6 +10,7 @@ use keyturn_chain::Height;
 use keyturn_chain::control::Request;
 use serde_json::{Value, json};
 
+use crate::closure::observed;
 use crate::operators::{activation, api, get, homes, pass};
 use crate::relay::{Fault, Relay};
 use crate::signer::{Signer, move_key, operating, succeed};
@@ -86,9 +87,9 @@ fn the_schedule_is_shown_in_a_halt() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(4));
     net.kill(&[2, 3]).unwrap();
-    let supply = || crate::support::ask(async { Ok(net.node(0)?.supply().await?) });
+    let supply = || crate::support::ask(async { Ok(observed(&net, 0).supply().await?) });
     until("its state is no longer current", || supply().is_err());
-    let shown = sandbox.ok(&format!("schedule show --node {}", api(&net, 0)));
+    let shown = sandbox.observe(&format!("schedule show --node {}", api(&net, 0)));
     assert_eq!(shown["classical"]["accounts"], 100);
 }
 
@@ -130,7 +131,7 @@ fn a_long_registration_is_signed_by_its_digest() {
     let net = sandbox.network(&quick(1));
     let height = sandbox.ok(&format!("{REGISTER} --home net/node0"))["keys"][0]["height"].take();
     let body = crate::support::ask(async {
-        let (node, span) = (net.node(0)?, json!({"from": height, "to": height}));
+        let (node, span) = (observed(&net, 0), json!({"from": height, "to": height}));
         let bodies = node.get_frames::<keyturn_chain::Body>(keyturn_api::paths::BODIES, &span);
         Ok(bodies.await?.next().await?)
     });

@@ -63,7 +63,7 @@ fn two_nodes_share_a_bucket_that_is_read_only_full_throttled_away_and_slow() {
     let server = Server::start(&sandbox);
     let net = sandbox.stopped_network(&pruning(2, server.archive.clone()));
     server.ok(&sandbox, "localnet up --dir net");
-    let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
+    let (node, paid) = (observed(&net, 0), sandbox.ok(&format!("{PAY} rent")));
     await_status(&node, "it is archived", |now| now.archived >= Some(height_of(&paid)));
     for (mode, words) in [
         (Mode::Refusing(403, "AccessDenied"), "AccessDenied"),
@@ -92,7 +92,7 @@ fn two_nodes_share_a_bucket_that_is_read_only_full_throttled_away_and_slow() {
     }
     server.gate.set(Mode::Open);
     for index in [0, 1] {
-        let node = net.node(index).unwrap();
+        let node = observed(&net, index);
         await_pruning(&node, height_of(&paid) + 40);
         assert_served(&node, &paid);
         assert_eq!(metric(&node, "archive_damage_total"), 0.0);
@@ -120,7 +120,7 @@ fn a_failed_upload_is_tried_again_though_each_scrub_takes_longer_than_an_epoch()
     let server = Server::start(&sandbox);
     let net = sandbox.stopped_network(&pruning(1, server.archive.clone()));
     server.ok(&sandbox, "localnet up --dir net");
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     await_status(&node, "it uploads", |now| now.archived >= Some(Height(9)));
     server.gate.set(Mode::Refusing(403, "AccessDenied"));
     await_status(&node, "an upload fails", is_troubled("AccessDenied"));
@@ -136,7 +136,7 @@ fn with_a_pruned_payment(sandbox: &Sandbox) -> (Server, Node, Value) {
     let server = Server::start(sandbox);
     let net = sandbox.stopped_network(&pruning(1, server.archive.clone()));
     server.ok(sandbox, "localnet up --dir net");
-    let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
+    let (node, paid) = (observed(&net, 0), sandbox.ok(&format!("{PAY} rent")));
     wait_blocks(&net, 0, 10);
     load_until_a_snapshot(sandbox, &net);
     await_pruning(&node, height_of(&paid) + 10);
@@ -179,7 +179,7 @@ fn a_node_that_is_killed_at_each_request_of_its_uploads_and_pruning_loses_nothin
     let net = sandbox.stopped_network(&pruning(1, server.archive.clone()));
     server.gate.set(Mode::Away);
     server.ok(&sandbox, "localnet up --dir net");
-    let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
+    let (node, paid) = (observed(&net, 0), sandbox.ok(&format!("{PAY} rent")));
     load_until_a_snapshot(&sandbox, &net);
     wait_blocks(&net, 0, 60);
     let epoch = height_of(&paid).0 / 10;

@@ -13,7 +13,7 @@ use crate::history::copy;
 fn a_lost_damaged_or_swapped_object_gives_no_wrong_answer_and_is_mended() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&pruning(1, directory(&sandbox)));
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     wait_blocks(&net, 0, 20);
     let paid = sandbox.ok(&format!("{PAY} rent"));
     new_home(&sandbox, "keeper", &[net.network.validators[0].p2p.clone()], "");
@@ -95,7 +95,7 @@ fn a_node_prunes_nothing_into_an_archive_that_is_foreign_or_has_gone_and_mends_w
     let sandbox = Sandbox::new();
     // It first runs as a node of release 0.2 does, with no archive.
     let net = sandbox.network(&Init { archive: None, ..pruning(1, directory(&sandbox)) });
-    let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
+    let (node, paid) = (observed(&net, 0), sandbox.ok(&format!("{PAY} rent")));
     assert_eq!(status(&node).unwrap().archived, None);
     net.stop(&[0]).unwrap();
     sandbox.ok("localnet init --dir other");
@@ -144,7 +144,7 @@ fn a_node_that_has_dropped_signatures_moves_its_history_in_and_serves_it() {
         ..pruning(1, directory(&sandbox))
     };
     let net = sandbox.network(&Init { archive: None, body_blocks: None, ..init });
-    let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
+    let (node, paid) = (observed(&net, 0), sandbox.ok(&format!("{PAY} rent")));
     load_until_a_snapshot(&sandbox, &net);
     let signed = format!("{AUDIT} --node {} --to {}", node.url(), height_of(&paid));
     until("the signatures are gone", || sandbox.run(&signed).1["problem"] == "missing");

@@ -33,7 +33,7 @@ fn a_new_node_archives_the_signatures_and_certificates_that_it_fetches_late() {
 fn no_export_and_no_older_copy_passes_for_a_nodes_archive() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&pruning(1, directory(&sandbox)));
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     let first = await_status(&node, "it has begun", |now| now.archived > Some(Height(10))).height;
     net.stop(&[0]).unwrap();
     copy(&sandbox, "history", "older");
@@ -65,7 +65,7 @@ fn no_export_and_no_older_copy_passes_for_a_nodes_archive() {
 fn an_epoch_with_a_lost_body_stays_on_the_disk_and_holds_up_no_other() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&Init { window_blocks: Some(40), ..quick(1) });
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     let paid = (0..).map(|count| sandbox.ok(&format!("{PAY} rent-{count}")));
     let paid = paid
         .into_iter()
@@ -90,7 +90,7 @@ fn an_epoch_with_a_lost_body_stays_on_the_disk_and_holds_up_no_other() {
 fn with_no_archive_a_node_prunes_only_once_its_keepers_keep_all_for_good() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&Init { archive: None, ..pruning(1, directory(&sandbox)) });
-    let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
+    let (node, paid) = (observed(&net, 0), sandbox.ok(&format!("{PAY} rent")));
     restart_with(&sandbox, &net, |config| config.retention.discard_last_copy = false);
     follower(&sandbox, &net, "pruner", |config| config.retention.body_blocks = Some(1_000_000));
     follower(&sandbox, &net, "stripper", |config| config.retention.signature_blocks = Some(1));
@@ -136,7 +136,7 @@ fn the_word_of_a_validator_lets_a_node_prune_only_if_its_operator_names_it_as_a_
 fn a_node_whose_archive_is_gone_lets_no_peer_prune() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&pruning(1, directory(&sandbox)));
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     let peer = follower(&sandbox, &net, "peer", |config| {
         (config.retention.body_blocks, config.keepers) = (Some(1), config.peers.clone());
         config.retention.discard_last_copy = true;
@@ -222,7 +222,7 @@ fn no_peer_prunes_what_has_rotted_unnoticed_on_its_keepers_disk() {
 fn an_older_copy_does_not_pass_for_the_archive_by_an_upload_that_went_into_it() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&pruning(1, directory(&sandbox)));
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     await_status(&node, "it has begun", |now| now.archived > Some(Height(50)));
     restart_with(&sandbox, &net, |_| {
         // The node may not have noted the last.

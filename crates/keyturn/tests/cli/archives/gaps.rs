@@ -52,7 +52,7 @@ fn signatures_that_the_archive_has_lost_are_a_gap_also_after_a_restart() {
     let sandbox = Sandbox::new();
     let (net, paid) = with_dropped_signatures(&sandbox, Some(directory(&sandbox)));
     let (node, object) =
-        (net.node(0).unwrap(), object(&sandbox, "history", "bodies", height_of(&paid).0 / 10));
+        (observed(&net, 0), object(&sandbox, "history", "bodies", height_of(&paid).0 / 10));
     // The node serves the signatures from its archive.
     sandbox.ok(&format!("{AUDIT} --node {} --to {}", node.url(), height_of(&paid)));
     restart_with(&sandbox, &net, |_| {
@@ -74,7 +74,7 @@ fn signatures_that_the_archive_has_lost_are_a_gap_also_after_a_restart() {
 fn an_export_keeps_bodies_without_signatures_and_mends_an_archive_that_has_lost_them() {
     let sandbox = Sandbox::new();
     let (net, paid) = with_dropped_signatures(&sandbox, None);
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     let exported = sandbox.ok(&format!("export --node {} --archive export", node.url()));
     let count = |field: &str| exported[field].as_u64().unwrap();
     assert_eq!(count("bodies") + count("unsigned_bodies"), count("headers"));
@@ -101,7 +101,7 @@ fn an_audit_says_that_a_node_awaits_signatures_and_passes_once_the_peer_with_the
     let sandbox = Sandbox::new();
     let init = Init { signature_blocks: Some(1), window_blocks: Some(40), ..quick(1) };
     let net = sandbox.network(&init);
-    let (node, peer) = (net.node(0).unwrap(), follower(&sandbox, &net, "peer", |_| ()));
+    let (node, peer) = (observed(&net, 0), follower(&sandbox, &net, "peer", |_| ()));
     let paid = sandbox.ok(&format!("{PAY} rent"));
     await_status(&peer, "it has the epoch", |now| now.height > height_of(&paid) + 10);
     stop_home(&sandbox, "peer");
@@ -123,7 +123,7 @@ fn an_audit_says_that_a_node_awaits_signatures_and_passes_once_the_peer_with_the
 fn a_damaged_snapshot_is_shown_and_is_mended_from_another_archive() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&pruning(1, directory(&sandbox)));
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     await_status(&node, "it has begun", |now| now.archived > Some(Height(10)));
     until("it has the genesis accounts", || {
         objects::objects(&sandbox, "history", "snapshots", 0).len() > 1
@@ -163,7 +163,7 @@ fn a_damaged_snapshot_is_shown_and_is_mended_from_another_archive() {
 fn a_reference_that_is_found_below_a_gap_is_not_called_the_newest() {
     let sandbox = Sandbox::of_release();
     let net = sandbox.network(&Init { window_blocks: Some(40), ..at_version(4, quick(1)) });
-    let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
+    let (node, paid) = (observed(&net, 0), sandbox.ok(&format!("{PAY} rent")));
     let net = sandbox.upgrade(&net);
     wait_blocks(&net, 0, 90);
     load_until_a_snapshot(&sandbox, &net);
@@ -179,16 +179,21 @@ fn a_reference_that_is_found_below_a_gap_is_not_called_the_newest() {
 fn a_range_of_archived_bodies_ends_before_one_that_is_damaged() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&pruning(1, directory(&sandbox)));
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     wait_blocks(&net, 0, 30);
     load_until_a_snapshot(&sandbox, &net);
     await_pruning(&node, Height(20));
     spoil(&object(&sandbox, "history", "bodies", 1));
-    let url = format!("{}{}?from=7&to=15", node.url(), paths::BODIES);
-    let bytes = block_on(async { Ok(reqwest::get(url).await?.bytes().await?) }).unwrap();
-    let mut reader = FrameReader::default();
-    reader.push(&bytes);
-    assert_eq!(std::iter::from_fn(|| reader.pop::<Body>().unwrap()).count(), 3);
+    let bodies = block_on(async {
+        let mut frames =
+            node.get_frames::<Body>(paths::BODIES, &json!({"from": 7, "to": 15})).await?;
+        let mut count = 0;
+        while frames.next().await?.is_some() {
+            count += 1;
+        }
+        Ok(count)
+    });
+    assert_eq!(bodies.unwrap(), 3);
 }
 
 #[test]
@@ -209,7 +214,7 @@ fn an_export_passes_over_a_body_that_the_node_has_lost() {
 fn another_archive_gets_the_epochs_of_which_the_first_lacked_certificates() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&Init { archive: Some(directory(&sandbox)), ..quick(1) });
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     wait_blocks(&net, 0, 150);
     restart_with(&sandbox, &net, |config| config.retention.keep_certificates = true);
     until("it notes what is lacking", || net.home(0).data_dir().join("archive.gaps").exists());
@@ -227,7 +232,7 @@ fn another_archive_gets_the_epochs_of_which_the_first_lacked_certificates() {
 fn a_snapshot_that_cannot_be_read_for_now_is_no_gap() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&pruning(1, directory(&sandbox)));
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     await_status(&node, "it has begun", |now| now.archived > Some(Height(10)));
     let object = sandbox.path("history/snapshots/000000000005.snapshots");
     fs::create_dir(object.parent().unwrap()).unwrap();
@@ -387,7 +392,7 @@ fn an_audit_waits_while_a_node_mends_what_that_audit_has_found_damaged() {
         });
         stop_home(&sandbox, "peer");
         spoil(&net.home(0).data_dir().join(format!("{kind}/000000000000.{kind}")));
-        let node = net.node(0).unwrap();
+        let node = observed(&net, 0);
         let audit = format!("audit --genesis net/genesis.json --depth all --node {}", node.url());
         passes_once_the_peer_is_back(&sandbox, &net, &audit);
     }

@@ -91,7 +91,8 @@ impl Source {
         config.p2p.set_port(port);
         config.api.set_port(port + 1);
         Home::new(sandbox.path("net/node0")).write_config(&config).unwrap();
-        (sandbox, Node::new(&config.api_url()).unwrap())
+        let node = Node::with_passes(&config.api_url(), sandbox.observers_passes(), None).unwrap();
+        (sandbox, node)
     }
 }
 

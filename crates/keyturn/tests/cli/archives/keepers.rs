@@ -16,7 +16,7 @@ fn wait_for_many_answers(net: &Localnet) {
 fn a_keeper_of_another_history_lets_nobody_prune() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&Init { archive: None, ..pruning(1, directory(&sandbox)) });
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     let rotate = || {
         sandbox.ok("key rotate --home net/node0 --scheme ed25519");
         await_status(&node, "the key takes effect", |now| now.committee == 1).height
@@ -70,7 +70,7 @@ fn a_lone_keeper_that_loses_its_disk_costs_no_history() {
     wait_for_many_answers(&net);
     stop_home(&sandbox, "keeper");
     fs::remove_dir_all(sandbox.path("keeper/data")).unwrap();
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     assert_eq!(look_up(&node, &paths_of(&paid)[0][0]), Ok(height_of(&paid)));
     assert!(metric(&node, "epochs_without_keeper") > 0.0);
 }
@@ -80,7 +80,7 @@ fn a_lone_archive_that_loses_an_epoch_costs_no_history() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&pruning(1, directory(&sandbox)));
     restart_with(&sandbox, &net, |config| config.retention.discard_last_copy = false);
-    let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
+    let (node, paid) = (observed(&net, 0), sandbox.ok(&format!("{PAY} rent")));
     wait_blocks(&net, 0, 60);
     load_until_a_snapshot(&sandbox, &net);
     until("it has pruned, or waits for a second copy", || {
@@ -109,7 +109,7 @@ fn a_node_that_names_two_keepers_prunes_only_what_both_have() {
 fn a_node_with_an_archive_and_a_keeper_prunes_only_what_both_have() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&pruning(1, directory(&sandbox)));
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     new_home(&sandbox, "keeper", &[net.network.validators[0].p2p.clone()], "");
     name_keepers(&sandbox, &net, &["keeper"]);
     restart_with(&sandbox, &net, |_| ());

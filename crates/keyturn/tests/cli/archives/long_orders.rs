@@ -4,6 +4,7 @@ use super::*;
 use crate::history::copy;
 
 fn submit_draft(sandbox: &Sandbox, words: &str) -> Value {
+    sandbox.speak_for_holder("bank", "pair");
     sandbox.ok(&format!("payment draft --from pair --to test:91 {words} --out draft"));
     for holder in ["ann", "bank"] {
         sandbox.ok(&format!("payment sign draft --from {holder} --out draft"));
@@ -15,7 +16,7 @@ fn submit_draft(sandbox: &Sandbox, words: &str) -> Value {
 fn a_long_order_is_found_far_from_its_last_height_and_nothing_pruned_is_paid_again() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&pruning(1, directory(&sandbox)));
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     for words in [
         "new bank --suite classical",
         "open bank --from test:90 --amount 1000",

@@ -38,7 +38,7 @@ fn forge_body(
 fn a_forged_or_lost_body_is_never_served_and_is_mended_from_a_node_or_another_archive() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&pruning(1, directory(&sandbox)));
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     wait_blocks(&net, 0, 20);
     let paid = sandbox.ok(&format!("{PAY} rent"));
     let height = height_of(&paid);
@@ -109,7 +109,7 @@ fn a_forged_or_lost_body_is_never_served_and_is_mended_from_a_node_or_another_ar
 fn what_the_archive_loses_is_fetched_from_any_peer_that_has_it() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&pruning(1, directory(&sandbox)));
-    let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
+    let (node, paid) = (observed(&net, 0), sandbox.ok(&format!("{PAY} rent")));
     let (peer, height) = (follower(&sandbox, &net, "peer", |_| ()), height_of(&paid));
     await_status(&peer, "it has all", |now| {
         now.height > height + 10 && now.history_gaps.is_empty()

@@ -37,6 +37,7 @@ use keyturn_node::{Config, Home};
 use serde_json::{Value, json};
 
 use self::objects::{has, last_epoch, object};
+use crate::closure::{observed, scrape};
 use crate::history::start_home;
 use crate::support::{Sandbox, ask, await_status, quick, status, until, wait_blocks};
 
@@ -196,8 +197,7 @@ fn assert_served(node: &Node, paid: &Value) {
 }
 
 fn metric(node: &Node, name: &str) -> f64 {
-    let url = format!("{}{}", node.url(), paths::METRICS);
-    let text = block_on(async { Ok(reqwest::get(url).await?.text().await?) }).unwrap();
+    let text = scrape(node).unwrap();
     let value = text.lines().find_map(|line| line.strip_prefix(&format!("keyturn_{name} ")));
     value.unwrap().parse().unwrap()
 }
@@ -234,7 +234,7 @@ fn with_every_node_pruning_clients_auditors_and_new_nodes_get_three_eras_from_th
     }
     wait_blocks(&net, 0, 10);
     load_until_a_snapshot(&sandbox, &net);
-    for node in [0, 1].map(|index| net.node(index).unwrap()) {
+    for node in [0, 1].map(|index| observed(&net, index)) {
         let now = await_pruning(&node, height_of(&paid[2]));
         assert_eq!((now.earliest.bodies, now.archive_trouble), (Height(1), None));
         assert!(now.archived.unwrap().next() >= now.earliest.local_bodies);
@@ -244,6 +244,7 @@ fn with_every_node_pruning_clients_auditors_and_new_nodes_get_three_eras_from_th
 
     sandbox.forget_anchors();
     let id = paid[0]["id"].as_str().unwrap();
+    sandbox.speak_for("test:90");
     sandbox.ok(&format!("receipt get {id} --out first.proof"));
     sandbox.ok("receipt verify first.proof");
     assert_eq!(sandbox.ok("account statement test:90")["debits"], "21");
@@ -255,7 +256,7 @@ fn with_every_node_pruning_clients_auditors_and_new_nodes_get_three_eras_from_th
     );
     assert_eq!(sandbox.ok(&format!("{PAY} classical"))["id"], id);
     assert_eq!(sandbox.ok(&format!("{PAY} later"))["outcome"], "settled");
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     sandbox.ok(&format!("{AUDIT} --node {} --to {}", node.url(), height_of(&paid[2])));
 
     let tip = status(&node).unwrap().height;

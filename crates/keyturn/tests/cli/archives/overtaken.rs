@@ -33,7 +33,7 @@ fn a_statement_is_whole_though_a_block_of_it_is_pruned_while_the_archive_is_read
     new_home(&sandbox, "absent", &[net.network.validators[0].p2p.clone()], "");
     name_keepers(&sandbox, &net, &["absent"]);
     block_on(net.up()).unwrap();
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     let [early, late] = ["rent", "fuel"].map(|reference| {
         let paid = sandbox.ok(&format!("{PAY} {reference}"));
         wait_blocks(&net, 0, 10);

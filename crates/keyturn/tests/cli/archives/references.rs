@@ -11,7 +11,7 @@ fn a_restored_node_and_an_audit_of_a_range_get_the_log_without_the_bodies_that_m
     let sandbox = Sandbox::new();
     let protocol_version = Some(ProtocolVersion::usual());
     let net = sandbox.network(&Init { protocol_version, ..pruning(1, directory(&sandbox)) });
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     load_until_a_snapshot(&sandbox, &net);
     await_pruning(&node, Height(29));
     let segments = || fs::read_dir(sandbox.path("history/references")).unwrap();

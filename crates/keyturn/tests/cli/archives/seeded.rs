@@ -83,7 +83,8 @@ impl Run {
     }
 
     fn node(&self, name: &str) -> Node {
-        Node::new(&Home::new(self.sandbox.path(name)).config().unwrap().api_url()).unwrap()
+        let url = Home::new(self.sandbox.path(name)).config().unwrap().api_url();
+        Node::with_passes(&url, self.sandbox.observers_passes(), None).unwrap()
     }
 
     fn await_uploads(&self) {

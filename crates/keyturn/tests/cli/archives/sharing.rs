@@ -11,7 +11,7 @@ use crate::history::copy;
 fn a_node_that_is_behind_its_archive_is_not_resumed_and_never_writes_over_that_history() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&Init { archive: Some(directory(&sandbox)), ..quick(1) });
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     await_status(&node, "it uploads", |now| now.archived >= Some(Height(9)));
     net.down().unwrap();
     sandbox.snapshot("net/node0", "old");
@@ -72,7 +72,7 @@ fn a_node_that_is_behind_its_archive_is_not_resumed_and_never_writes_over_that_h
 fn a_node_writes_its_lost_mark_and_the_genesis_file_again() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&Init { archive: Some(directory(&sandbox)), ..quick(1) });
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     await_status(&node, "it uploads", |now| now.archived >= Some(Height(9)));
     fs::remove_dir_all(sandbox.path("history/nodes")).unwrap();
     let later = status(&node).unwrap().height + 20;
@@ -117,7 +117,7 @@ fn a_node_of_release_0_4_shares_the_archive_with_an_upgraded_one_and_neither_los
 fn a_flipped_bit_in_the_archives_genesis_is_named_and_mended() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&Init { archive: Some(directory(&sandbox)), ..quick(1) });
-    let node = net.node(0).unwrap();
+    let node = observed(&net, 0);
     let height = await_status(&node, "it uploads", |now| now.archived >= Some(Height(9))).height;
     net.down().unwrap();
     let path = sandbox.path("history/genesis.json");

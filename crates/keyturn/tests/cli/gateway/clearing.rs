@@ -5,6 +5,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::{Gateway, earlier, ok, refused, send, with};
+use crate::closure::{Why, open};
 use crate::operators::{activation, pass};
 use crate::paying::short_window;
 use crate::support::{Sandbox, quick, wait_blocks};
@@ -13,7 +14,11 @@ use crate::wallets::shell;
 
 /// A network whose asset `test:0` issues.
 pub fn with_issuer(sandbox: &Sandbox) -> Localnet {
-    let net = sandbox.network(&quick(1));
+    issuing(sandbox, &quick(1))
+}
+
+fn issuing(sandbox: &Sandbox, init: &Init) -> Localnet {
+    let net = sandbox.network(init);
     activation(sandbox, &net, &pass(sandbox, 0..1, "--asset EUR --decimals 2 --issuer test:0"));
     net
 }
@@ -37,7 +42,7 @@ pub fn balance(gateway: &Gateway) -> u64 {
 #[test]
 fn the_supply_shows_each_assets_classical_money() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(1));
+    let net = sandbox.network(&open(Why::NewcomersAsset, quick(1)));
     sandbox.ok("account new mint --asset USD --suite classical");
     activation(
         &sandbox,
@@ -89,7 +94,7 @@ fn each_order_of_an_issuer_takes_effect_once() {
 #[test]
 fn terms_settle_whole_and_once_and_no_later_attempt_calls_them_rejected() {
     let sandbox = Sandbox::new();
-    let _net = with_issuer(&sandbox);
+    let _net = issuing(&sandbox, &open(Why::TermsCheck, quick(1)));
     let [(alder, a), (birch, b), (house, h)] =
         [("alder", ""), ("birch", "--dated"), ("house", "")].map(|it| member(&sandbox, it.0, it.1));
     let csv = format!("from,to,amount,\n{a},{h},300,\n{b},{h},500,\n{h},{a},700,\n");
@@ -139,7 +144,7 @@ fn draw(sandbox: &Sandbox, name: &str, csv: &str) -> Value {
 #[test]
 fn no_other_order_takes_a_reference_of_an_attempt() {
     let sandbox = Sandbox::new();
-    let _net = sandbox.network(&quick(1));
+    let _net = sandbox.network(&open(Why::TermsCheck, quick(1)));
     let [(alder, a), (house, h)] = ["alder", "house"].map(|it| member(&sandbox, it, ""));
     let terms = draw(&sandbox, "CYCLE", &format!("{a},{h},300\n{h},{a},100\n"));
     ok(post(&alder, "/v1/terms/hold?seconds=600", &terms));
@@ -240,7 +245,7 @@ fn terms_that_have_settled_with_an_ordinary_hold_are_never_called_rejected() {
 #[test]
 fn terms_with_only_ordinary_holds_are_not_called_failed() {
     let sandbox = Sandbox::new();
-    let _net = sandbox.network(&quick(1));
+    let _net = sandbox.network(&open(Why::TermsCheck, quick(1)));
     let [(alder, a), (house, h)] = ["alder", "house"].map(|it| member(&sandbox, it, ""));
     let terms = draw(&sandbox, "PLAIN", &format!("{a},{h},300\n"));
     ok(alder.pay(&json!({"reference": "PLAIN/1", "to": h, "amount": 300, "hold": 600})));
@@ -253,7 +258,7 @@ fn terms_with_only_ordinary_holds_are_not_called_failed() {
 #[test]
 fn shortened_terms_with_only_ordinary_holds_are_not_called_settled() {
     let sandbox = Sandbox::new();
-    let _net = sandbox.network(&quick(1));
+    let _net = sandbox.network(&open(Why::TermsCheck, quick(1)));
     let [(alder, a), (house, h)] = ["alder", "house"].map(|it| member(&sandbox, it, ""));
     let terms = draw(&sandbox, "PLAIN", &format!("{a},{h},300\n{h},{a},100\n"));
     ok(alder.pay(&json!({"reference": "PLAIN/1", "to": h, "amount": 300, "hold": 600})));
@@ -266,7 +271,8 @@ fn shortened_terms_with_only_ordinary_holds_are_not_called_settled() {
 #[test]
 fn settled_terms_are_told_from_shortened_ones_after_nodes_have_pruned_their_holds() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&Init { body_blocks: Some(1), ..short_window(1) });
+    let net =
+        sandbox.network(&open(Why::TermsCheck, Init { body_blocks: Some(1), ..short_window(1) }));
     let (alder, a) = member(&sandbox, "alder", "");
     let cycles = [("house", ""), ("dated", "--dated")].map(|(name, kind)| {
         let (house, h) = member(&sandbox, name, kind);

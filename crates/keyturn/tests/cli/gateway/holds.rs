@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 
 use super::clearing::{member, with_issuer};
 use super::{Gateway, earlier, ok, orders, refused, send, with};
+use crate::closure::{Why, open};
 use crate::operators::api;
 use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, ask, quick, until};
@@ -228,7 +229,7 @@ fn a_new_hold_waits_for_one_confirmation_of_the_present_however_slow_that_is() {
 #[should_panic(expected = "it waits for the silent node")]
 fn known_limit_a_silent_node_keeps_nobody_from_learning_that_a_hold_is_unknown() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(1));
+    let net = sandbox.network(&open(Why::AnyoneReads, quick(1)));
     let silent = Relay::new(api(&net, 0), "/v1", Fault::Hang);
     let show = format!("hold show {} --timeout 9 --node {}", "0".repeat(64), api(&net, 0));
     let code = |words: &str| sandbox.run(words).1["error"]["code"].take();

@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 
 use super::clearing::{balance, post};
 use super::{Gateway, earlier, ok, orders, refused};
+use crate::closure::{Why, open};
 use crate::operators::{activation, pass};
 use crate::support::{Sandbox, quick};
 use crate::wallets::shell;
@@ -31,7 +32,7 @@ fn rekey(sandbox: &Sandbox, account: &str, new: &str, signers: &str) {
 #[test]
 fn a_gateway_with_too_few_holders_does_not_start_and_says_how_many_it_lacks() {
     let sandbox = Sandbox::new();
-    let _net = sandbox.network(&quick(1));
+    let _net = sandbox.network(&open(Why::MissingKeys, quick(1)));
     open_treasury(&sandbox);
     sandbox.ok("account new stranger");
     let start = "gateway --from treasury --token-file token --listen 127.0.0.1:0";
@@ -88,7 +89,7 @@ fn joint_accounts_send_every_kind_of_order_through_their_gateways() {
 #[test]
 fn a_joint_accounts_gateway_pays_through_two_changes_of_holders_and_both_migrations() {
     let sandbox = Sandbox::new();
-    let _net = sandbox.network(&quick(4));
+    let _net = sandbox.network(&open(Why::NewHolder, quick(4)));
     open_treasury(&sandbox);
     sandbox.ok("account new dee --suite lattice");
     sandbox.ok("account new eve --suite lattice");
@@ -118,7 +119,7 @@ fn a_joint_accounts_gateway_pays_through_two_changes_of_holders_and_both_migrati
 #[test]
 fn a_gateway_follows_an_account_that_becomes_joint_only_if_it_has_enough_holders() {
     let sandbox = Sandbox::new();
-    let _net = sandbox.network(&quick(1));
+    let _net = sandbox.network(&open(Why::NewHolder, quick(1)));
     open_treasury(&sandbox);
     sandbox.ok("account open cy --from test:0 --amount 9");
     let [alone, helped] =

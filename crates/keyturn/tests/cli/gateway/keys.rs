@@ -6,6 +6,7 @@ use std::thread;
 use keyturn::localnet::free_ports;
 
 use super::{Gateway, earlier, ok, orders, refused};
+use crate::closure::{Why, open};
 use crate::signer::{succeed, with_new_token};
 use crate::support::{Sandbox, quick, version_4};
 use crate::wallets::{balance, shell, with_bank};
@@ -85,7 +86,7 @@ fn a_gateway_whose_keys_are_only_in_a_token_pays_through_two_rekeys_and_both_mig
 
 #[test]
 fn a_copy_that_lacks_the_new_keys_says_so_and_pays_once_it_has_them() {
-    let (sandbox, _net) = with_bank(&quick(1));
+    let (sandbox, _net) = with_bank(&open(Why::MissingKeys, quick(1)));
     shell(&sandbox, "cp -a bank copy");
     let (gateway, rent) = (Gateway::start(&sandbox, "--from copy"), orders(&sandbox)("rent", 1));
     sandbox.ok("account rekey bank --without-backup --suite lattice");

@@ -10,6 +10,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::{Gateway, earlier, http, ok, orders, refused, send, with};
+use crate::closure::{Why, open};
 use crate::operators::api;
 use crate::relay::{Fault, HISTORY, LOG, Relay};
 use crate::support::quick;
@@ -148,7 +149,7 @@ fn what_a_node_only_says_is_never_an_outcome_a_conflict_or_unpaid() {
 
 #[test]
 fn no_route_of_a_gateway_or_a_node_ignores_a_parameter_or_a_field() {
-    let (sandbox, net) = with_bank(&quick(1));
+    let (sandbox, net) = with_bank(&open(Why::AnyoneReads, quick(1)));
     let gateway = Gateway::start(&sandbox, "--from bank");
     for url in [gateway.url.clone(), net.network.apis()[0].clone()] {
         let ask = |method, path: &str| {

@@ -173,6 +173,7 @@ impl Story {
 
     /// Writes the file `cancel`.
     pub fn sign_cancellation(&self, payment: &Payment) {
+        self.sandbox.speak_for(payment.sender);
         self.sandbox.ok(&format!("payment cancel {} --out cancel", draft_of(payment)));
         self.sandbox.ok(&format!("payment sign cancel --from {} --out cancel", payment.sender));
     }

@@ -13,6 +13,7 @@ use keyturn_mesh::Encoded;
 use keyturn_node::Config;
 use keyturn_protocol::{Consensus, Message, To};
 
+use crate::closure::{Why, open};
 use crate::operators::{activation, api, get, homes, pass};
 use crate::peer::TestPeer;
 use crate::support::{BINARY, Sandbox, height, until, wait_blocks};
@@ -105,7 +106,7 @@ fn tries_a_returning_node(net: &Localnet, forged: &Localnet) {
 #[test]
 fn a_forger_of_ed25519_gains_nothing_and_the_true_owners_return_by_proposal() {
     let sandbox = Sandbox::new();
-    let net = sandbox.stopped_network(&crate::support::quick(4));
+    let net = sandbox.stopped_network(&open(Why::Laggard, crate::support::quick(4)));
     let forged = forged_network(&sandbox);
     block_on(forged.up()).unwrap();
     block_on(net.up()).unwrap();

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use keyturn::localnet::Init;
 use serde_json::json;
 
+use crate::closure::{Why, open};
 use crate::operators::{Traffic, activation, api, get, homes, pass};
 use crate::support::{Sandbox, height, quick, until, wait_blocks};
 
@@ -20,7 +21,7 @@ fn a_proposal_changes_the_rules_for_accounts() {
         &net,
         &pass(&sandbox, 0..1, "--classical-accounts Closed --max-accounts 500"),
     );
-    let shown = sandbox.ok(&format!("schedule show --node {}", api(&net, 0)));
+    let shown = sandbox.observe(&format!("schedule show --node {}", api(&net, 0)));
     let rules = json!({"classical": "closed", "max_accounts": 500, "openers": null});
     assert_eq!(shown["parameters"]["accounts"], rules);
     assert_eq!(shown["classical"]["accounts"], 100);
@@ -29,7 +30,7 @@ fn a_proposal_changes_the_rules_for_accounts() {
 #[test]
 fn after_the_window_old_keys_take_no_seat_and_laggards_return_by_one_proposal() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(7));
+    let net = sandbox.network(&open(Why::Laggard, quick(7)));
     let traffic = Traffic::start(&net);
     sandbox.ok(&format!("key register {} --scheme ml-dsa-65", homes(0..5)));
     let hybrid = "--suite hybrid --min-ready 0.7 --late-key-epochs 1";

@@ -6,6 +6,7 @@ use std::fs;
 use serde_json::Value;
 
 use super::{hold_page, listed, table};
+use crate::closure::{Why, open};
 use crate::operators::{activation, pass};
 use crate::support::{Sandbox, quick};
 
@@ -104,7 +105,7 @@ fn cell(fields: &Fields, transfer: &Fields) -> String {
 #[test]
 fn the_page_of_json_fields_is_current() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(2));
+    let net = sandbox.network(&open(Why::TermsCheck, quick(2)));
     activation(&sandbox, &net, &pass(&sandbox, 0..2, "--asset EUR --decimals 2 --issuer test:0"));
     let bank = sandbox.ok("account new bank")["id"].take();
     let other = sandbox.ok("account show test:0")["id"].take();

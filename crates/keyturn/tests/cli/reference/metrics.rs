@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{hold_page, listed, table};
+use crate::closure::{observed, scrape};
 use crate::gateway::{Gateway, http, ok, send};
-use crate::operators::api;
 use crate::signer::Signer;
 use crate::support::{quick, until};
 use crate::wallets::with_bank;
@@ -43,8 +43,7 @@ fn the_page_has_every_metric_of_a_node_a_signer_and_a_gateway() {
     let mut node = String::new();
     until("a missing validator and a sender to show", || {
         sandbox.ok("transfer --from test:0 --to test:1 --amount 1");
-        let scrape = ok(send(http().get(format!("{}/metrics", api(&net, 0)))));
-        node = scrape.as_str().unwrap().to_owned();
+        node = scrape(&observed(&net, 0)).unwrap();
         node.contains("keyturn_validator_missing{") && node.contains("sender_payments{")
     });
     let (_signer, address) = Signer::with_metrics(&sandbox);

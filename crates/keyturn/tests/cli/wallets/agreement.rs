@@ -10,6 +10,7 @@ use super::fates::{now, with_dated_bank};
 use super::files_of_payments::write;
 use super::pay_one;
 use super::{balance, shell, with_bank};
+use crate::closure::{Why, open};
 use crate::current_state::frozen;
 use crate::history::follower;
 use crate::operators::{activation, api, get, pass};
@@ -126,7 +127,7 @@ fn a_logged_use_of_a_reference_hides_no_dated_one() {
 
 #[test]
 fn a_suspended_receiver_stops_a_short_file_and_a_long_one() {
-    let mut init = quick(1);
+    let mut init = open(Why::AnyoneReads, quick(1));
     init.accounts = Some(140);
     let (sandbox, net) = with_bank(&init);
     enact(&sandbox, &net, "--asset EUR --decimals 2 --issuer test:0");
@@ -187,7 +188,7 @@ fn a_leg_from_the_settler_to_itself_is_not_counted_as_spent() {
 
 #[test]
 fn failed_terms_still_warn_of_an_unbound_hold_and_a_frozen_settler_blocks_others() {
-    let (sandbox, net) = with_bank(&quick(1));
+    let (sandbox, net) = with_bank(&open(Why::TermsCheck, quick(1)));
     let (bank, payer) = (id(&sandbox, "bank"), id(&sandbox, "test:2"));
     write(&sandbox, &format!("from,to,amount\nTO,{bank},1\n{payer},{bank},1\n"));
     for name in ["A", "B"] {
@@ -234,7 +235,7 @@ fn known_limit_an_account_is_not_called_unknown_on_one_nodes_word() {
 #[test]
 #[should_panic(expected = "they are unproved")]
 fn known_limit_terms_are_checked_at_a_node_that_has_pruned_the_statements() {
-    let (sandbox, net) = with_bank(&quick(1));
+    let (sandbox, net) = with_bank(&open(Why::TermsCheck, quick(1)));
     sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference A");
     write(&sandbox, &format!("from,to,amount\n{},TO,1\n", id(&sandbox, "test:0")));
     sandbox.ok("terms draw day.csv --name CYCLE --settler bank --out terms");

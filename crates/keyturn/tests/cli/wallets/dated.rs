@@ -91,6 +91,6 @@ fn load_opens_dated_accounts_and_pays_between_them() {
     assert!(summary["settled"] == summary["offered"] && summary["settled"] != 0, "{summary}");
     let rows = std::fs::read_to_string(sandbox.path("rows")).unwrap();
     let first: serde_json::Value = serde_json::from_str(rows.lines().next().unwrap()).unwrap();
-    let sender = sandbox.ok(&format!("account show {}", first["from"].as_str().unwrap()));
+    let sender = sandbox.observe(&format!("account show {}", first["from"].as_str().unwrap()));
     assert_eq!(sender["kind"], "dated");
 }

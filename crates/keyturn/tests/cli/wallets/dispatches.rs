@@ -67,7 +67,7 @@ fn a_teller_seals_holds_ends_them_and_knows_a_resend_in_either_form() {
         assert_eq!(outcome(&pay_one(&bank, message(104, to, hold)).await?), Outcome::Held);
 
         let Paid::Now(first) = paid[0] else { unreachable!() };
-        let body = client.light().commits(first.height, true).next().await?.1.unwrap();
+        let body = sandbox.observer(&net).commits(first.height, true).next().await?.1.unwrap();
         let key = secret.opening_keys().next().unwrap();
         let mut opened = body.enclosures.envelopes.iter().filter_map(|it| {
             let opener =

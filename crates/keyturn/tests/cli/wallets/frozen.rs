@@ -3,6 +3,7 @@
 use keyturn_api::{AccountRecord, ErrorCode};
 
 use super::{shell, with_bank};
+use crate::closure::{Why, open};
 use crate::operators::{activation, api, pass};
 use crate::paying::write_payments;
 use crate::relay::{Fault, Relay};
@@ -10,7 +11,7 @@ use crate::support::{Sandbox, quick, start_until_voting, until, wait_blocks};
 
 #[test]
 fn every_command_knows_whether_an_account_is_frozen() {
-    let (sandbox, net) = with_bank(&quick(1));
+    let (sandbox, net) = with_bank(&open(Why::AnyoneReads, quick(1)));
     write_payments(&sandbox, 1);
     sandbox.ok("account new safe --suite lattice");
     sandbox.ok("account open safe --from test:0 --amount 10");
@@ -49,7 +50,7 @@ fn every_command_knows_whether_an_account_is_frozen() {
 #[test]
 fn the_schedule_counts_a_joint_account_under_each_holder_that_a_freeze_stops() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(1));
+    let net = sandbox.network(&open(Why::NewcomersAsset, quick(1)));
     let enact = |change: &str| activation(&sandbox, &net, &pass(&sandbox, 0..1, change));
     let shows = |line: &str| {
         let shown = shell(&sandbox, &format!("keyturn schedule show --node {}", api(&net, 0)));

@@ -3,6 +3,7 @@
 use keyturn::localnet::Localnet;
 
 use super::{balance, shell, with_bank};
+use crate::closure::{Why, open};
 use crate::operators::{activation, pass};
 use crate::paying::{short_window, write_payments};
 use crate::signer::{succeed, with_new_token};
@@ -16,7 +17,7 @@ pub fn sign(sandbox: &Sandbox, holders: &str) -> u64 {
 
 /// The account `bank` belongs to any two of `ann`, `bob` and `cy`, and has kept its id.
 pub fn with_board() -> (Sandbox, Localnet) {
-    let (sandbox, net) = with_bank(&short_window(1));
+    let (sandbox, net) = with_bank(&open(Why::NewHolder, short_window(1)));
     for (holder, suite) in [("ann", "hybrid"), ("bob", "lattice"), ("cy", "hybrid")] {
         sandbox.ok(&format!("account new {holder} --suite {suite}"));
     }
@@ -94,6 +95,7 @@ fn a_joint_account_is_opened_from_its_own_file_and_a_bad_one_is_not_written() {
     }
     let id = sandbox.ok("account new pair --threshold 2 --holder ann bank")["id"].clone();
     sandbox.ok("account open pair --from bank --amount 10");
+    sandbox.speak_for_holder("ann", "pair");
     let direct = sandbox.fails("missing_key", "transfer --from pair --to bank --amount 1 --again");
     assert!(direct.contains("several holders"), "{direct}");
     sandbox.ok("payment draft --from pair --to bank --amount 4 --reference back --out draft");
@@ -146,7 +148,7 @@ fn a_draft_is_shown_whole_with_its_signers_unless_it_was_altered() {
 
 #[test]
 fn holders_claim_a_frozen_account_together() {
-    let (sandbox, net) = with_bank(&quick(1));
+    let (sandbox, net) = with_bank(&open(Why::JointClaim, quick(1)));
     for holder in ["ann", "bob", "cy"] {
         sandbox.ok(&format!("account new {holder}"));
     }
@@ -190,6 +192,7 @@ fn holders_whose_keys_share_a_token_each_sign_only_for_themselves() {
     }
     sandbox.ok("account new board --threshold 2 --holder ann bob bank");
     sandbox.ok("account open board --from bank --amount 600");
+    sandbox.speak_for_holder("bank", "board");
     write_payments(&sandbox, 600);
     sandbox.ok("payment draft day.csv --from board --out draft");
     with_token("payment sign draft --from ann --out draft");

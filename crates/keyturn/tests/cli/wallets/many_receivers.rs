@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use keyturn_api::{ErrorCode, Standings};
 
+use crate::closure::{Why, open};
 use crate::operators::api;
 use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, quick};
@@ -15,7 +16,7 @@ const LISTS: &str = "/v1/accounts?";
 #[test]
 fn receivers_are_looked_up_in_lists_and_old_or_lying_nodes_do_not_change_what_an_honest_one_says() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(1));
+    let net = sandbox.network(&open(Why::Receivers, quick(1)));
     let known = sandbox.ok("account show test:1")["id"].take();
     let mut file = format!("to,amount,reference\n{},7,KNOWN\n", known.as_str().unwrap());
     (0..249).for_each(|row| writeln!(file, "{row:064x},1,R-{row}").unwrap());
@@ -47,7 +48,7 @@ fn receivers_are_looked_up_in_lists_and_old_or_lying_nodes_do_not_change_what_an
 #[test]
 fn no_node_passes_an_unknown_receiver_off_as_open() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(1));
+    let net = sandbox.network(&open(Why::Receivers, quick(1)));
     let known = sandbox.ok("account show test:1")["id"].as_str().unwrap().to_owned();
     let all_open = Fault::json(|said: &mut Standings| said.unknown.clear());
     let lists = Relay::new(api(&net, 0), LISTS, all_open);
@@ -67,7 +68,7 @@ fn no_node_passes_an_unknown_receiver_off_as_open() {
 #[test]
 fn nodes_that_agree_on_a_long_list_do_not_speak_for_one_that_is_silent() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(1));
+    let net = sandbox.network(&open(Why::Receivers, quick(1)));
     let all_open = Fault::json(|said: &mut Standings| said.unknown.clear());
     let relays =
         [all_open.clone(), all_open, Fault::Hang].map(|it| Relay::new(api(&net, 0), LISTS, it));

@@ -41,6 +41,7 @@ use keyturn_client::{Paid, PayOptions, Payment, Teller};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
+use crate::closure::{Why, open};
 use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, quick, until};
 
@@ -128,7 +129,7 @@ pub fn send_unchecked(
 }
 
 pub fn balance(sandbox: &Sandbox) -> u64 {
-    sandbox.ok("account show bank")["balance"].as_str().unwrap().parse().unwrap()
+    sandbox.observe("account show bank")["balance"].as_str().unwrap().parse().unwrap()
 }
 
 #[test]
@@ -145,7 +146,7 @@ fn a_period_with_no_end_is_not_closed_and_a_reversed_range_is_named() {
 
 #[test]
 fn a_rekey_says_to_back_up_and_an_older_backup_says_what_it_lacks() {
-    let (sandbox, _net) = with_bank(&quick(1));
+    let (sandbox, _net) = with_bank(&open(Why::MissingKeys, quick(1)));
     let printed = shell(
         &sandbox,
         "cp -a bank old; keyturn account rekey bank --without-backup --suite hybrid",
@@ -169,7 +170,7 @@ fn the_library_puts_no_key_file_in_the_wallet_of_a_token() {
 
 #[test]
 fn a_wallet_that_lacks_the_keys_fails_a_dry_run_and_leaves_no_row_in_doubt() {
-    let (sandbox, _net) = with_bank(&quick(1));
+    let (sandbox, _net) = with_bank(&open(Why::MissingKeys, quick(1)));
     shell(&sandbox, "cp -a bank old; keyturn account rekey bank --without-backup --suite hybrid");
     crate::paying::write_payments(&sandbox, 2);
     sandbox.fails("missing_key", "pay day.csv --from old --dry-run");
@@ -202,7 +203,7 @@ fn a_rekey_seals_no_key_under_a_passphrase_that_the_wallet_does_not_have() {
 
 #[test]
 fn a_rekey_whose_keys_another_copy_has_replaced_reports_no_success() {
-    let (sandbox, net) = with_bank(&quick(1));
+    let (sandbox, net) = with_bank(&open(Why::SettledRekey, quick(1)));
     let overtake = meanwhile(
         &sandbox,
         "cp -a bank copy; keyturn account rekey copy --without-backup --suite classical",
@@ -216,7 +217,7 @@ fn a_rekey_whose_keys_another_copy_has_replaced_reports_no_success() {
 #[test]
 fn a_failed_read_does_not_hide_that_a_rekey_was_overtaken() {
     for (failures, code) in [(1, "missing_key"), (usize::MAX, "timeout")] {
-        let (sandbox, net) = with_bank(&quick(1));
+        let (sandbox, net) = with_bank(&open(Why::SettledRekey, quick(1)));
         let overtake = meanwhile(
             &sandbox,
             "cp -a bank copy; keyturn account rekey copy --without-backup --suite classical",

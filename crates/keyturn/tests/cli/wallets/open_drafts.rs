@@ -42,6 +42,7 @@ fn holders_withdraw_a_signed_draft_and_are_told_if_it_came_first() {
     holders.iter().for_each(|it| _ = sandbox.ok(&format!("account new {it} --suite classical")));
     sandbox.ok("account new bank --threshold 2 --holder ann bob");
     sandbox.ok("account open bank --from test:0 --amount 1000");
+    sandbox.speak_for_holder("ann", "bank");
     let draft = "payment draft --from bank --to test:1 --amount 7 --memo March";
     for name in ["draft", "paid"] {
         sandbox.ok(&format!("{draft} --reference {name} --out {name}"));

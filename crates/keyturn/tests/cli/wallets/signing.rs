@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use super::{balance, edit_draft, shell, with_bank};
+use crate::closure::{Why, open};
 use crate::operators::api;
 use crate::paying::short_window;
 use crate::relay::{Fault, HISTORY, Relay};
@@ -173,7 +174,7 @@ fn a_signed_bulk_that_has_a_paid_row_is_not_sent() {
 
 #[test]
 fn a_change_of_keys_is_named_in_json_and_is_never_the_payments_that_are_expected() {
-    let (sandbox, _net) = with_bank(&quick(1));
+    let (sandbox, _net) = with_bank(&open(Why::NewHolder, quick(1)));
     let thief = sandbox.ok("account new thief")["id"].take();
     sandbox.ok("payment draft --from bank --new-keys thief --out draft");
     let shown = sandbox.ok("payment sign draft --from thief --out draft");

@@ -12,7 +12,7 @@ fn a_payment_with_no_reference_is_refused_unless_each_run_is_to_pay() {
         let id = sandbox.ok("account show bank")["id"].as_str().unwrap().to_owned();
         let drafts = [
             format!("{TRANSFER} --draft draft"),
-            format!("payment draft --from {id} --to test:1 --amount 1 --out draft"),
+            format!("payment draft --from {id} --to test:1 --amount 1 --out draft --as bank"),
         ];
         let hold = [format!("{TRANSFER} --hold 60")];
         for command in drafts.iter().chain(&hold).map(String::as_str).chain([TRANSFER]) {

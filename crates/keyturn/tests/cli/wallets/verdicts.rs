@@ -87,7 +87,7 @@ fn run_behind(sandbox: &Sandbox, net: &Localnet, command: &str, meanwhile: &str)
     let receiver = sandbox.ok("account show test:1")["id"].as_str().unwrap().to_owned();
     let old_receiver = Relay::new(api(net, 0), receiver.leak(), crate::current_state::frozen());
     sandbox.ok(&format!("account show test:1 --node {}", old_receiver.url));
-    let relay = Relay::new(&old_receiver.url, bank.leak(), lag);
+    let relay = Relay::new(&old_receiver.url, format!("/accounts/{bank}").leak(), lag);
     sandbox.ok(&format!("{command} --node {}", relay.url))
 }
 
@@ -99,7 +99,7 @@ fn a_payment_that_another_run_makes_after_the_search_is_not_claimed_by_this_one(
     let meanwhile = "keyturn transfer --from test:0 --to test:2 --amount 1
                      keyturn payment draft day.csv --from copy --out draft
                      keyturn payment sign draft --from copy --out draft
-                     keyturn payment submit draft";
+                     keyturn payment submit draft --as copy";
     let report = run_behind(&sandbox, &net, "pay day.csv --from bank", meanwhile);
     assert_eq!((&report["paid_now"], &report["earlier"]), (&json!("0"), &json!(1)));
     assert_eq!(balance(&sandbox), 999);
@@ -228,7 +228,7 @@ fn of_two_machines_that_submit_one_draft_neither_claims_the_payment() {
     let (sandbox, net) = with_bank(&quick(1));
     sandbox.ok(&format!("{DRAFT} rent"));
     sandbox.ok("payment sign draft --from bank --out draft");
-    let meanwhile = "keyturn payment submit draft --json >first.json";
+    let meanwhile = "keyturn payment submit draft --as bank --json >first.json";
     let second = run_behind(&sandbox, &net, "payment submit draft", meanwhile);
     let first: Value =
         serde_json::from_slice(&std::fs::read(sandbox.path("first.json")).unwrap()).unwrap();

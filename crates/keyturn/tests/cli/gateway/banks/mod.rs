@@ -40,7 +40,7 @@ impl Town {
 
     fn with(options: &str) -> Self {
         let sandbox = Sandbox::new();
-        sandbox.ok(&format!("localnet up --dir net --validators 1 --block-ms 100 --epoch-blocks 10 --accounts 100 --banks 2 {options}"));
+        sandbox.ok(&format!("localnet up --dir net --validators 1 --block-ms 100 --epoch-blocks 10 --accounts 100 --closed --banks 2 {options}"));
         let net = Localnet::open(&sandbox.path("net")).unwrap().with_binary(BINARY);
         net.kill_gateways().unwrap();
         Self { sandbox, net }
@@ -64,7 +64,7 @@ impl Town {
 
     /// What `bank1` has gained.
     fn paid(&self) -> i64 {
-        let balance = self.sandbox.ok("account show net/bank1")["balance"].take();
+        let balance = self.sandbox.observe("account show net/bank1")["balance"].take();
         balance.as_str().unwrap().parse::<i64>().unwrap() - OPENING as i64
     }
 }

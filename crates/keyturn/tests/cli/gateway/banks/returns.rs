@@ -252,7 +252,7 @@ fn either_bank_proves_a_message_and_neither_can_change_it() {
 
 #[test]
 fn banks_pay_decline_recall_and_return_in_a_closed_network() {
-    let town = Town::with("--closed");
+    let town = Town::new();
     let [alder, birch] = town.both();
     let (message, said) = alder.transfer(&transfer(1), &birch, ACCEPT);
     assert_eq!((&*said, &*texts(&message["xml"], &["Nm"])), ("ACSC", "Ann Lee Café Bleu"));
