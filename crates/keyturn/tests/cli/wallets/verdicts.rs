@@ -85,7 +85,11 @@ fn run_behind(sandbox: &Sandbox, net: &Localnet, command: &str, meanwhile: &str)
     let bank = sandbox.ok("account show bank")["id"].as_str().unwrap().to_owned();
     // The receiver's proof must not show the run a newer block either.
     let receiver = sandbox.ok("account show test:1")["id"].as_str().unwrap().to_owned();
-    let old_receiver = Relay::new(api(net, 0), receiver.leak(), crate::current_state::frozen());
+    let old_receiver = Relay::new(
+        api(net, 0),
+        format!("/accounts/{receiver}").leak(),
+        crate::current_state::frozen(),
+    );
     sandbox.ok(&format!("account show test:1 --node {}", old_receiver.url));
     let relay = Relay::new(&old_receiver.url, format!("/accounts/{bank}").leak(), lag);
     sandbox.ok(&format!("{command} --node {}", relay.url))
