@@ -31,7 +31,7 @@ def post(url, transfer):
 
 def bodies(network, first, last):
     while first <= last:
-        url = f"{network.urls[0]}/v1/archive/bodies?from={first}&to={last}"
-        for body in decode_frames(Body, httpx.get(url, trust_env=False, timeout=300).content):
+        path = f"/v1/archive/bodies?from={first}&to={last}"
+        for body in decode_frames(Body, network.observe(path).content):
             yield first, body
             first += 1

@@ -15,9 +15,15 @@ def state_dir(tmp_path, monkeypatch):
 
 
 @pytest.fixture(scope="module")
-def network(tmp_path_factory):
+def open_because(request):
+    """The reason that a test has given to `on_open_network`, if any."""
+    return getattr(request, "param", None)
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory, open_because):
     """Four validators."""
-    network = LocalNetwork(tmp_path_factory.mktemp("network"))
+    network = LocalNetwork(tmp_path_factory.mktemp("network"), open_because=open_because)
     with network.running():
         yield network
 
@@ -37,9 +43,21 @@ def client(network):
 
 
 @pytest.fixture
-def bank(network, tmp_path):
-    """A wallet in `tmp_path / "bank"`, with a balance of 1,000."""
-    return network.fund(tmp_path / "bank")
+def observer(network):
+    """It reads everything, and is only for the test's own checks."""
+    with network.observer() as observer:
+        yield observer
+
+
+@pytest.fixture
+def bank(request, network, tmp_path):
+    """A wallet in `tmp_path / "bank"`, with a balance of 1,000. It is the network's party."""
+    client = request.getfixturevalue("client") if "client" in request.fixturenames else None
+    network.party = wallet = network.fund(tmp_path / "bank")
+    if client and network.is_closed:
+        client.speak_for(wallet)
+    yield wallet
+    network.party = None
 
 
 @pytest.fixture
@@ -47,7 +65,8 @@ def dated(client, bank, tmp_path):
     """A dated account's wallet, with a balance of 500."""
     Wallet.create(tmp_path / "dated", "classical", dated=True)
     assert client.open(bank, tmp_path / "dated", 500, "OPEN").settled
-    return Wallet.load(tmp_path / "dated")
+    client.speak_for(wallet := Wallet.load(tmp_path / "dated"))
+    return wallet
 
 
 @pytest.fixture(scope="module")

@@ -2,8 +2,11 @@
 
 import json
 import os
+import re
+import subprocess
 import time
 from contextlib import AbstractContextManager
+from enum import Enum
 from pathlib import Path
 from unittest.mock import patch
 
@@ -15,9 +18,36 @@ from localnet import OLDEST_LIVE, RELEASE, REPOSITORY, Localnet
 
 BINARY = Path(os.environ.get("KEYTURN_BIN", REPOSITORY / "target/debug/keyturn")).resolve()
 
+# These read an account's business, and take no wallet but that of `--as` or `--from`.
+PARTYS_COMMANDS = ("payment submit", "payment cancel", "hold show", "receipt get", "member list")
+
+
+class Why(Enum):
+    """Why a test needs an open network. One before protocol version 7 is open with no reason given.
+
+    The reasons after the first are bugs, each with a test in `test_closed_limits.py`.
+    """
+
+    ANYONE_READS = "it is about what only an open network shows to anyone"
+    TERMS_CHECK = "no party can check its terms"
+    JOINT_WALLET = "a joint account's wallet takes the place of its holder's pass"
+    SETTLED_REKEY = "a settled change of keys times out if the sender's pass has ended with it"
+    JOINT_CLAIM = "the holders of a frozen joint account cannot claim it"
+    DATED_INDEX = "a dated account reads whole blocks to learn of its references"
+    RECEIVERS = "one node's word decides whether a receiver exists"
+    OTHER_NETWORK = "a node of another network is not named as the cause of a refusal"
+    REPLACED_KEYS = "nobody checks whether another account has replaced a new holder's keys"
+
+
+def on_open_network(why: Why) -> pytest.MarkDecorator:
+    """Gives a test an open `network`."""
+    return pytest.mark.parametrize("open_because", [why], indirect=True, ids=["open"])
+
 
 class LocalNetwork(Localnet):
-    """With `release`, 0.4.1 makes the network and runs its nodes and commands, until `upgrade`.
+    """It is closed unless it is `open_because` of something, or begins before protocol version 7.
+
+    With `release`, 0.4.1 makes the network and runs its nodes and commands, until `upgrade`.
 
     It also runs the nodes of any network below protocol version 6.
     """
@@ -29,23 +59,35 @@ class LocalNetwork(Localnet):
         version: int | None = None,
         window_blocks: int = 200,
         release: bool = False,
-        closed: bool = False,
+        open_because: Why | None = None,
     ) -> None:
         is_old = release or (version or OLDEST_LIVE) < OLDEST_LIVE
         if is_old and not RELEASE:
             pytest.skip("needs release 0.4.1, in KEYTURN_RELEASE_0_4")
         super().__init__(directory, RELEASE if release else BINARY)
         self.nodes_binary = RELEASE if is_old else BINARY
+        self.is_closed = not (open_because or is_old or (version or 7) < 7)
+        self.party: Wallet | None = None
+        """Its clients speak for this wallet, and so do the commands that name none."""
         self.init(
             "--accounts=250",
             "--block-ms=100",
             "--epoch-blocks=20",
             f"--window-blocks={window_blocks}",
             *([f"--protocol-version={version}"] if version else []),
-            *(["--closed"] if closed else []),
+            *(["--closed"] if self.is_closed else []),
             *options,
         )
         self.genesis = Genesis.load(directory / "net/genesis.json")
+
+    def attempt(
+        self, *arguments: object, **environment: str | None
+    ) -> subprocess.CompletedProcess[str]:
+        words = " ".join(map(str, arguments))
+        is_partys = words.startswith(PARTYS_COMMANDS) and not re.search(" --(as|from)[ =]", words)
+        if self.is_closed and self.party and is_partys:
+            arguments += (f"--as={self.party.directory}",)
+        return super().attempt(*arguments, **environment)
 
     def run_offline(self, *arguments: object) -> dict:
         return self.run(*arguments, "--genesis=net/genesis.json", KEYTURN_NETWORK=None)
@@ -53,15 +95,32 @@ class LocalNetwork(Localnet):
     def upgrade(self) -> None:
         self.hand_over(BINARY)
 
-    def client(self, **options) -> Client:
-        return Client(self.genesis, self.urls, **{"timeout_s": 300} | options)
+    def client(self, *parties: Wallet, **options) -> Client:
+        """It speaks for `parties`, or else for the network's party."""
+        client = Client(
+            self.genesis, options.pop("nodes", self.urls), **{"timeout_s": 300} | options
+        )
+        for wallet in parties or filter(None, [self.is_closed and self.party]):
+            client.speak_for(wallet)
+        return client
 
     def observer(self, **options) -> Client:
         """The test's own client, which reads everything. No wallet under test may use it."""
         client = self.client(**{"remember": False} | options)
-        if (reader := self.directory / "net/reader").exists():
-            client.speak_for(reader)
+        if self.is_closed:
+            client.speak_for(self.directory / "net/reader")
         return client
+
+    def observers_headers(self) -> dict[str, str]:
+        """For the test's own requests to the first node, which it makes as that node's operator."""
+        if not self.is_closed:
+            return {}
+        token = self.run("pass", "token", "--as=net/node0", "--node", self.urls[0])["token"]
+        return {"Keyturn-Token": token}
+
+    def observe(self, path: str) -> httpx.Response:
+        headers = self.observers_headers()
+        return httpx.get(self.urls[0] + path, headers=headers, trust_env=False, timeout=300)
 
     def transfer(self, wallet: Wallet, reference: str | bytes) -> dict:
         """Has the command line pay 1 to `test:1`."""
@@ -107,14 +166,13 @@ class Replayer(httpx.HTTPTransport):
     def __init__(self, network: LocalNetwork, account: bytes) -> None:
         super().__init__()
         # The node may be a block behind the one that has opened the account.
-        with network.client(remember=False) as client:
+        with network.observer() as client:
             height = client.account(account).height
         with Client(network.genesis, network.urls[:1], remember=False, timeout_s=300) as client:
             while client.tip().height < height:
                 time.sleep(0.05)
         paths = ("/v1/status", f"/v1/accounts/{account.hex()}")
-        urls = (network.urls[0] + path for path in paths)
-        self._old = {url: httpx.get(url, trust_env=False, timeout=300).json() for url in urls}
+        self._old = {network.urls[0] + path: network.observe(path).json() for path in paths}
 
     def catch_up(self) -> None:
         self._old = {}

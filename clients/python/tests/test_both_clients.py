@@ -18,13 +18,15 @@ from keyturn import (
     Verifier,
     Wallet,
 )
-from local_network import LocalNetwork
+from local_network import LocalNetwork, Why, on_open_network
 from test_payments import wait_for
 
 
 @pytest.fixture(scope="module")
-def network(tmp_path_factory):
-    with LocalNetwork(tmp_path_factory.mktemp("net"), "--validators=1").running() as it:
+def network(tmp_path_factory, open_because):
+    with LocalNetwork(
+        tmp_path_factory.mktemp("net"), "--validators=1", open_because=open_because
+    ).running() as it:
         yield it
 
 
@@ -36,6 +38,7 @@ def options(wallet, payment):
 
 
 @pytest.mark.parametrize("maker", ["python", "command line"])
+@on_open_network(Why.DATED_INDEX)
 def test_either_opens_the_others_dated_wallet_and_repeats_its_payment(
     network, client, bank, shop, tmp_path, maker
 ):
@@ -61,6 +64,7 @@ def test_either_signs_the_others_draft_with_no_network(
 ):
     payer, file = Wallet.create(tmp_path / "payer", "hybrid", dated=is_dated), tmp_path / "draft"
     client.open(bank, payer.directory, 50, "OPEN")
+    network.party = payer
     created = datetime.now(UTC) if is_dated else None
     first, second = (Payment(shop, 5, name, "Miete März", created) for name in "AB")
     client.draft(payer, [first], valid_hours=1).save(file)

@@ -11,7 +11,6 @@ import httpx
 import pytest
 
 from keyturn import (
-    Client,
     Conflict,
     Draft,
     Invalid,
@@ -29,7 +28,7 @@ from keyturn import (
 from keyturn.assets import AssetsProof
 from keyturn.bodies import Body
 from keyturn.encoding import decode, decode_frames, encode
-from local_network import Counter, Gone, Meddler, without_index
+from local_network import Counter, Gone, Meddler, Why, on_open_network, without_index
 from test_payments import wait_for
 
 
@@ -87,7 +86,7 @@ def money(client, *wallets):
 
 def check_body(network, receipt):
     query = f"/v1/archive/bodies?from={receipt.height}&to={receipt.height}"
-    body = decode_frames(Body, httpx.get(network.urls[0] + query).raise_for_status().content)[0]
+    body = decode_frames(Body, network.observe(query).raise_for_status().content)[0]
     body.contents().check(receipt.header)
 
 
@@ -97,6 +96,7 @@ def test_an_issuer_funds_suspends_and_redeems(network, client, issuer, dollars, 
     assert client.issue(one, 5, "FORGED").reason is Reason.NOT_THE_ISSUER
     assert client.pay(one, bank.account, 5, "ABROAD").reason is Reason.WRONG_ASSET
 
+    client.speak_for(other)
     assert client.suspend(issuer, other.account, "SANCTION").settled
     assert client.account(other.account).suspension is Suspension.BOTH
     assert client.pay(one, other.account, 5, "IN").reason is Reason.RECEIVER_SUSPENDED
@@ -179,6 +179,7 @@ def test_a_hold_ends_once_and_only_its_acceptance_verifies_as_paid(network, clie
     assert client.hold_state(twin.order.id).state == "held"
 
 
+@on_open_network(Why.TERMS_CHECK)
 def test_a_netting_cycle_settles_whole_or_not_at_all(network, client, bank, tmp_path):
     late, creditor, house = (network.fund(tmp_path / it) for it in ("late", "creditor", "house"))
     terms = draw(network, house, (house, creditor, 1500), (bank, house, 700), (late, house, 800))
@@ -207,6 +208,7 @@ def test_a_netting_cycle_settles_whole_or_not_at_all(network, client, bank, tmp_
     check_body(network, settled[0])
 
 
+@on_open_network(Why.TERMS_CHECK)
 def test_two_assets_change_hands(network, client, bank, dollars, tmp_path):
     seller, buyers, sellers = network.fund(tmp_path / "seller"), dollars("a", 1), dollars("b", 900)
     terms = draw(network, seller, (bank, seller, 500), (sellers, buyers, 540))
@@ -223,6 +225,7 @@ def test_two_assets_change_hands(network, client, bank, dollars, tmp_path):
 
 
 @pytest.mark.parametrize("is_bound", [True, False])
+@on_open_network(Why.TERMS_CHECK)
 def test_changed_terms_under_a_settled_name_are_not_called_settled_and_pay_nothing(
     network, client, bank, tmp_path, is_bound
 ):
@@ -256,6 +259,7 @@ def test_changed_terms_under_a_settled_name_are_not_called_settled_and_pay_nothi
 
 
 @pytest.mark.parametrize("name", ["CYCLE/-1", "CYCLE/-2", "CYCLE/1"])
+@on_open_network(Why.TERMS_CHECK)
 def test_a_settlers_hold_for_other_terms_takes_no_reference_of_its_own_terms(
     network, client, bank, tmp_path, name
 ):
@@ -284,6 +288,7 @@ def test_no_order_takes_a_reference_of_the_messages_between_banks(client, bank, 
             order()
 
 
+@on_open_network(Why.TERMS_CHECK)
 def test_no_other_order_takes_a_reference_of_an_attempt(network, client, bank, tmp_path):
     house = network.fund(tmp_path / "house")
     terms = draw(network, house, (bank, house, 300), (house, bank, 100))
@@ -328,6 +333,7 @@ def test_a_dated_settler_withdraws_a_drafted_attempt_and_sends_the_next(
     assert all(it.settled for it in client.settle(house, terms, 2))
 
 
+@on_open_network(Why.TERMS_CHECK)
 def test_a_check_of_terms_finds_holds_whose_blocks_are_pruned(network, client, bank, tmp_path):
     house = network.fund(tmp_path / "house")
     terms = draw(network, house, *((bank, house, it) for it in (300, 5000, 1, 2)))
@@ -341,6 +347,7 @@ def test_a_check_of_terms_finds_holds_whose_blocks_are_pruned(network, client, b
             assert state(network, pruned, terms) == expected
 
 
+@on_open_network(Why.TERMS_CHECK)
 def test_a_check_of_terms_names_a_defaulter_whose_statement_is_pruned(
     network, client, bank, tmp_path
 ):
@@ -357,6 +364,7 @@ class LogHider(Gone):
         return super().handle_request(request)
 
 
+@on_open_network(Why.TERMS_CHECK)
 def test_a_check_at_pruned_nodes_says_what_the_state_proves_and_no_more(
     network, client, bank, tmp_path
 ):
@@ -382,6 +390,7 @@ def test_a_check_at_pruned_nodes_says_what_the_state_proves_and_no_more(
     assert check(busy) == ["unproved", "unproved", "held"]
 
 
+@on_open_network(Why.TERMS_CHECK)
 def test_terms_that_settle_during_a_check_at_pruned_nodes_are_not_called_failed(
     network, client, bank, tmp_path
 ):
@@ -400,6 +409,7 @@ def test_terms_that_settle_during_a_check_at_pruned_nodes_are_not_called_failed(
         assert pruned.check_terms(terms).state == "unproved"
 
 
+@on_open_network(Why.TERMS_CHECK)
 def test_a_check_of_terms_names_what_blocks_them(network, client, issuer, dollars, bank):
     payer, house = dollars("payer", 5), dollars("house", 1)
     terms = draw(network, house, (payer, house, 5), (house, payer, 7), (house, payer, 1))
@@ -427,7 +437,7 @@ def test_terms_that_cannot_settle_are_not_drawn_up(network, bank):
         TermsFile.draw(network.genesis, "A", b, [(a, b, 1)]).save(bank.directory / "account.json")
 
 
-def test_an_atomic_list_is_paid_whole_or_not_at_all(network, client, bank, tmp_path):
+def test_an_atomic_list_is_paid_whole_or_not_at_all(network, client, observer, bank, tmp_path):
     shop = network.fund(tmp_path / "shop")
 
     def rows(name, *amounts):
@@ -446,9 +456,10 @@ def test_an_atomic_list_is_paid_whole_or_not_at_all(network, client, bank, tmp_p
         with pytest.raises(Invalid):
             call(bank, rows("C", *range(1, count + 1)))
     to_command_line(network, bank, client.draft_pay_atomically(bank, rows("D", 10, 20)))
-    assert money(client, bank, shop) == [(967, 0), (1033, 0)]
+    assert money(observer, bank, shop) == [(967, 0), (1033, 0)]
 
 
+@on_open_network(Why.JOINT_WALLET)
 def test_joint_accounts_hold_and_settle_terms_by_drafts(network, client, bank, tmp_path):
     holders = [Wallet.create(tmp_path / it, "classical") for it in ("ann", "bob", "cy")]
     keys = [Wallet.read_keys(it.directory) for it in holders]
@@ -480,7 +491,7 @@ def by_draft(network, client, wallet, *command):
         Draft.from_text(json.dumps(json.loads(draft.to_text()) | {"format": 2}))
     draft.save(file)
     receipts = client.submit_draft(draft)
-    assert network.run("payment", "submit", file)["earlier"]
+    assert network.run("payment", "submit", file, "--as", wallet.directory)["earlier"]
     assert [it.reason for it in receipts] == [None] * len(draft.payments)
     return receipts[0]
 
@@ -501,6 +512,7 @@ def test_it_signs_each_order_that_the_command_line_drafts(network, client, issue
     assert client.account(member.account).suspension is Suspension.BOTH
 
 
+@on_open_network(Why.TERMS_CHECK)
 def test_it_shares_a_file_of_terms_with_the_command_line(network, client, bank, tmp_path):
     payer = Wallet.create(tmp_path / "payer", "classical", dated=True)
     client.open(bank, payer.directory, 500, "OPEN")
@@ -531,13 +543,14 @@ def to_command_line(network, wallet, draft):
     """Python drafts, and the command line signs and submits."""
     draft.save(file := wallet.directory / "draft")
     network.run("payment", "sign", file, "--from", wallet.directory, "--out", file)
-    network.run("payment", "submit", file)
+    network.run("payment", "submit", file, "--as", wallet.directory)
     return draft.orders[0].members()[0].id
 
 
 def test_the_command_line_signs_each_order_that_it_drafts(network, client, issuer, tmp_path):
     member = Wallet.create(tmp_path / "member", "classical", asset="USD")
     order, to = partial(to_command_line, network), member.account
+    client.speak_for(issuer)
     order(issuer, client.draft_issue(issuer.account, 20, "PYTHON-IN"))
     with pytest.raises(Invalid, match="had an outcome"):
         client.draft_issue(issuer, 20, "PYTHON-IN")
@@ -558,6 +571,7 @@ def test_the_command_line_signs_each_order_that_it_drafts(network, client, issue
     assert money(client, member, issuer) == [(14, 0), (0, 0)]
 
 
+@on_open_network(Why.JOINT_WALLET)
 def test_joint_accounts_send_each_other_order_from_here_and_the_command_line(
     network, client, tmp_path
 ):
@@ -657,7 +671,7 @@ def test_a_look_up_does_not_call_a_paid_hold_held_where_its_block_is_pruned(
 
     def connect(*names):
         nodes = [f"{network.urls[0]}/{name}" for name in names]
-        return Client(network.genesis, nodes, transport=Pruning(receipts=True), timeout_s=120)
+        return network.client(nodes=nodes, transport=Pruning(receipts=True), timeout_s=120)
 
     def look_up(*names):
         with connect(*names) as it:

@@ -11,7 +11,7 @@ from local_network import Counter, LocalNetwork
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
-    network = LocalNetwork(tmp_path_factory.mktemp("network"), "--validators=2", closed=True)
+    network = LocalNetwork(tmp_path_factory.mktemp("network"), "--validators=2")
     with network.running():
         yield network
 

@@ -53,9 +53,9 @@ def copies(network, shop, tmp_path_factory):
 
 @pytest.mark.parametrize("harm", HARMS)
 @pytest.mark.parametrize("pattern", FILES)
-def test_a_harmed_file_is_mended_or_named(network, client, copies, shop, tmp_path, pattern, harm):
+def test_a_harmed_file_is_mended_or_named(network, observer, copies, shop, tmp_path, pattern, harm):
     (root, account), (may_stop, remedy), stops = copies, FILES[pattern], []
-    for since in (0, client.tip().height):
+    for since in (0, observer.tip().height):
         copy = shutil.copytree(root / "now", tmp_path / str(since))
         files = list(copy.glob(pattern))
         for file in files:
@@ -78,7 +78,7 @@ def test_a_harmed_file_is_mended_or_named(network, client, copies, shop, tmp_pat
             assert harm in may_stop, stop
             assert remedy in stop
             assert any((it.name if it.exists() else "keys/") in stop for it in files)
-    assert client.account(account).balance == 977
+    assert observer.account(account).balance == 977
 
 
 def test_a_harmed_cursor_is_refused_and_an_older_one_repeats_what_followed_it(

@@ -25,13 +25,18 @@ from keyturn import (
     Wallet,
     WrongHolder,
 )
-from local_network import Counter, LocalNetwork
+from local_network import Counter, LocalNetwork, Why, on_open_network
 from test_payments import wait_for
 
 
 @pytest.fixture(scope="module")
-def network(tmp_path_factory):
-    network = LocalNetwork(tmp_path_factory.mktemp("network"), "--validators=1", window_blocks=100)
+def network(tmp_path_factory, open_because):
+    network = LocalNetwork(
+        tmp_path_factory.mktemp("network"),
+        "--validators=1",
+        window_blocks=100,
+        open_because=open_because,
+    )
     with network.running():
         yield network
 
@@ -71,6 +76,7 @@ def run_readme(heading, names):
     return runpy.run_path("readme.py", names)
 
 
+@on_open_network(Why.JOINT_WALLET)
 def test_the_readme_shows_two_of_three_holders_pay(
     network, client, bank, shop, tmp_path, monkeypatch
 ):
@@ -80,6 +86,7 @@ def test_the_readme_shows_two_of_three_holders_pay(
     assert client.account(treasury.account).balance == 100
 
 
+@on_open_network(Why.JOINT_WALLET)
 def test_any_two_of_three_holders_pay_once(client, treasury, holders, shop, sign):
     for number, pair in enumerate([*combinations(holders, 2), holders]):
         draft = sign(client.draft(treasury, [Payment(shop, 10, f"INV-{number}")]), *pair)
@@ -89,6 +96,7 @@ def test_any_two_of_three_holders_pay_once(client, treasury, holders, shop, sign
     assert client.account(treasury.account).balance == 960
 
 
+@on_open_network(Why.JOINT_WALLET)
 def test_one_holder_a_stranger_or_an_altered_draft_moves_nothing(
     network, client, treasury, holders, bank, shop, sign
 ):
@@ -121,6 +129,7 @@ def test_one_holder_a_stranger_or_an_altered_draft_moves_nothing(
     assert client.account(treasury.account).entries == 1
 
 
+@on_open_network(Why.JOINT_WALLET)
 def test_a_holder_sees_what_it_signs(network, client, treasury, holders, shop, sign):
     draft = sign(
         client.draft(treasury, [Payment(shop, 900, " DEPOSIT-17\n")], valid_hours=0.5), holders[1]
@@ -138,6 +147,7 @@ def test_a_holder_sees_what_it_signs(network, client, treasury, holders, shop, s
     assert 1700 < client.check_draft(draft) <= 1800
 
 
+@on_open_network(Why.JOINT_WALLET)
 def test_a_draft_outlasts_the_window_and_strangers_payments(
     network, client, treasury, holders, shop, sign
 ):
@@ -157,6 +167,7 @@ def test_a_draft_outlasts_the_window_and_strangers_payments(
     assert client.account(treasury.account).balance == 400
 
 
+@on_open_network(Why.JOINT_WALLET)
 def test_a_paid_draft_is_never_called_void(
     network, client, treasury, holders, shop, sign, tmp_path
 ):
@@ -171,6 +182,7 @@ def test_a_paid_draft_is_never_called_void(
         assert network.run("payment", "submit", file)["earlier"] == 2
 
 
+@on_open_network(Why.JOINT_WALLET)
 def test_a_file_goes_on_where_an_outage_stopped_it(network, client, treasury, holders, shop, sign):
     class Outage(Counter):
         """Only the first bulk gets through, though one request may carry several."""
@@ -204,6 +216,7 @@ def test_an_expired_draft_is_void(client, bank, shop, sign):
             client.submit_draft(draft)
 
 
+@on_open_network(Why.JOINT_WALLET)
 def test_one_holder_cannot_have_another_approve_a_payment_twice(
     client, treasury, holders, shop, sign
 ):
@@ -222,6 +235,7 @@ def test_one_holder_cannot_have_another_approve_a_payment_twice(
     assert client.account(treasury.account).balance == 999
 
 
+@on_open_network(Why.JOINT_WALLET)
 def test_a_check_that_cannot_be_made_signs_nothing(network, client, treasury, holders, shop):
     draft = client.draft(treasury, rows(shop, 1))
     down = httpx.MockTransport(lambda _: httpx.Response(502))
@@ -258,6 +272,7 @@ def test_saving_a_draft_replaces_no_key(client, bank, shop):
         client.draft(bank, rows(shop, 1)).save(bank.directory / "keys/ed25519.0.key")
 
 
+@on_open_network(Why.JOINT_WALLET)
 def test_two_moves_are_two_payments_that_either_client_signs(
     network, client, treasury, holders, shop, sign, tmp_path
 ):
@@ -274,6 +289,7 @@ def test_a_change_of_keys_has_no_total(client, bank, holders):
 
 
 @pytest.mark.parametrize("steps", ["pcpc", "cpcp"])
+@on_open_network(Why.JOINT_WALLET)
 def test_a_draft_passes_between_python_and_the_command_line(
     network, client, treasury, holders, shop, tmp_path, sign, steps
 ):
@@ -321,6 +337,7 @@ def test_a_large_draft_that_the_command_line_signed_by_its_digest_is_sent(
     assert all(receipt.settled for receipt in client.submit_draft(Draft.load(file)))
 
 
+@on_open_network(Why.SETTLED_REKEY)
 def test_an_account_becomes_joint_and_two_holders_replace_the_third(
     network, client, bank, holders, shop, sign, tmp_path
 ):
@@ -352,6 +369,7 @@ def test_an_account_becomes_joint_and_two_holders_replace_the_third(
     assert client.submit_draft(sign(draft, dee, bob))[0].settled
 
 
+@on_open_network(Why.JOINT_WALLET)
 def test_an_account_that_passes_to_one_new_holder_can_pay_in_both_clients(
     network, client, treasury, holders, shop, sign, tmp_path
 ):
@@ -367,7 +385,7 @@ def test_an_account_that_passes_to_one_new_holder_can_pay_in_both_clients(
 
 
 def test_a_frozen_joint_account_claims_new_holders(tmp_path, holders):
-    network = LocalNetwork(tmp_path, "--validators=1")
+    network = LocalNetwork(tmp_path, "--validators=1", open_because=Why.JOINT_CLAIM)
     with network.running(), network.client() as client:
         # One classical holder is enough for the freeze.
         old = Wallet.create_joint(tmp_path / "old", 2, [it.keys for it in holders])

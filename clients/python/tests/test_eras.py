@@ -66,6 +66,7 @@ def test_receipts_history_and_checkpoints_span_three_eras(network, client, bank,
         Verifier(genesis).verify(receipts[0].proof)
     assert Verifier(genesis).verify(receipts[2].proof).outcome.settled
     with Client(genesis, network.urls, timeout_s=300) as anchored:
+        anchored.speak_for(bank)
         assert Verifier(genesis).verify(anchored.receipt(receipts[0].order.id).proof)
     assert verify_history(genesis, runs, schedule.handovers) == head
     forged = replace(receipts[0].proof, subject=replace(genesis.checkpoint_header, round=99))

@@ -12,7 +12,7 @@ import pytest
 
 from keyturn import Client, NodeError, Outcome, Receipt, Timeout, decode, encode
 from keyturn.accounts import AccountProof, StatementPage
-from local_network import Meddler
+from local_network import Meddler, Why, on_open_network
 
 
 def change(answer, field, kind, how):
@@ -143,14 +143,14 @@ def test_a_new_client_takes_the_newest_state_that_any_node_proves(network, clien
         return old.setdefault(str(request.url), answer) if is_first else answer
 
     def fresh(urls=network.urls[:2]):
-        return Client(network.genesis, urls, timeout_s=300, transport=Meddler(cut_off))
+        return network.client(nodes=urls, transport=Meddler(cut_off))
 
     # A client each, since one that has seen a later block would refuse a repeated answer.
     with fresh(network.urls[:1]) as a, fresh(network.urls[:1]) as b, fresh(network.urls[:1]) as c:
         assert a.account(bank.account).balance == 1000
         b.statement(bank.account), c.tip()
     receipt = client.pay(bank, shop, 10, "INV-1")
-    with Client(network.genesis, network.urls[1:2], timeout_s=300) as second:
+    with network.client(nodes=network.urls[1:2]) as second:
         second.header(receipt.height)
     with fresh() as a, fresh() as b, fresh() as c:
         account = a.account(bank.account)
@@ -175,6 +175,7 @@ def test_a_halted_network_gives_its_last_balance_only_on_request(network, bank):
             network.localnet("up")
 
 
+@on_open_network(Why.OTHER_NETWORK)
 def test_a_node_of_another_network_is_not_taken_for_a_missing_account(network):
     other = replace(network.genesis, name="other")
     with (
@@ -194,7 +195,7 @@ def test_a_balancer_whose_other_node_is_a_block_behind_fails_nothing(network, ba
             return {"error": {"code": "not_found", "message": "not yet"}}
         return answer
 
-    with Client(network.genesis, network.urls[:1], timeout_s=300, transport=Meddler(lag)) as client:
+    with network.client(nodes=network.urls[:1], transport=Meddler(lag)) as client:
         receipt = client.pay(bank, shop, 10, "INV-1")
         assert client.receipt(receipt.order.id).settled
 
@@ -218,7 +219,7 @@ def test_a_node_that_drips_its_headers_is_passed_over(network, bank, shop):
         dripping = f"http://127.0.0.1:{server.getsockname()[1]}"
         with (
             Client(network.genesis, [dripping], timeout_s=0.5) as alone,
-            Client(network.genesis, [dripping, *network.urls], timeout_s=300) as client,
+            network.client(nodes=[dripping, *network.urls]) as client,
         ):
             with pytest.raises(Timeout, match="too slow"):
                 alone.tip()

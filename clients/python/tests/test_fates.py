@@ -10,7 +10,6 @@ import httpx
 import pytest
 
 from keyturn import (
-    Client,
     Conflict,
     Invalid,
     NodeError,
@@ -32,16 +31,18 @@ from keyturn.encoding import encode
 from keyturn.intents import Intent
 from keyturn.nodes import Nodes
 from keyturn.references import make_reference
-from local_network import Gone, LocalNetwork, without_index
+from local_network import Gone, LocalNetwork, Why, on_open_network, without_index
 from test_payments import wait_for
 
 WINDOW = 200
 
 
 @pytest.fixture(scope="module")
-def network(tmp_path_factory):
+def network(tmp_path_factory, open_because):
     directory = tmp_path_factory.mktemp("net")
-    with LocalNetwork(directory, "--validators=1", window_blocks=WINDOW).running() as it:
+    with LocalNetwork(
+        directory, "--validators=1", window_blocks=WINDOW, open_because=open_because
+    ).running() as it:
         yield it
 
 
@@ -62,8 +63,8 @@ class Front(httpx.HTTPTransport):
 
 def fronted(network, answer, *names, patience_s=60, timeout_s=300):
     nodes = [f"{network.urls[0]}/{name}" for name in names]
-    return Client(
-        network.genesis, nodes, transport=Front(answer), timeout_s=timeout_s, patience_s=patience_s
+    return network.client(
+        nodes=nodes, transport=Front(answer), timeout_s=timeout_s, patience_s=patience_s
     )
 
 
@@ -339,6 +340,7 @@ def test_a_dated_account_pays_with_no_time_once_a_set_back_has_left_it_none(
     assert sort(locked, intents) == ({}, intents)
 
 
+@on_open_network(Why.DATED_INDEX)
 def test_a_late_retry_with_another_time_is_no_second_payment(
     network, client, dated, shop, tmp_path
 ):
@@ -351,7 +353,7 @@ def test_a_late_retry_with_another_time_is_no_second_payment(
 
     def new_machine(answer, **options):
         nodes, options = [f"{network.urls[0]}/node"], {"state_dir": tmp_path / "new", **options}
-        return Client(network.genesis, nodes, transport=Front(answer), patience_s=60, **options)
+        return network.client(nodes=nodes, transport=Front(answer), patience_s=60, **options)
 
     first = pay(client, "A")
     wait_for(client, first.height + WINDOW + 2)
@@ -379,6 +381,7 @@ def test_a_paid_reference_is_neither_too_old_nor_paid_again_because_it_was_drawn
             client.pay(dated, shop, 5, reference, created=other)
 
 
+@on_open_network(Why.DATED_INDEX)
 def test_the_index_has_the_first_kept_block_and_skips_only_what_was_pruned_at_first(
     network, client, dated, shop
 ):
@@ -402,7 +405,7 @@ def test_the_index_has_the_first_kept_block_and_skips_only_what_was_pruned_at_fi
     for allows in (False, True):
         options = {"remember": False, "patience_s": 60, "allow_pruned_references": allows}
         nodes = [f"{network.urls[0]}/node"]
-        with Client(network.genesis, nodes, transport=Front(prune), **options) as other:
+        with network.client(nodes=nodes, transport=Front(prune), **options) as other:
             with pytest.raises(NodeError, match=r"^reused"):
                 pay(other, "A")
             if allows:
@@ -444,7 +447,7 @@ def test_a_repeat_that_only_a_pruned_block_could_judge_is_not_sent_without_end(
 ):
     client.hold(bank, shop, 5, "A", seconds=3600)
     path = f"/v1/accounts/{bank.account.hex()}/references/{make_reference('A').hex()}/entry"
-    entry, sent = httpx.get(network.urls[0] + path, trust_env=False, timeout=300).json(), []
+    entry, sent = network.observe(path).json(), []
 
     def answer(_, request):
         if request.url.path == "/v1/transfers":

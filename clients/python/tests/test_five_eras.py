@@ -101,7 +101,9 @@ def test_five_eras_lose_nothing_and_both_verifiers_follow_them(
     schedule = client.verifier.schedule
     assert [str(schedule.committee(receipt.height).suite) for receipt in receipts] == ERAS
     assert all(Verifier(network.genesis).verify(it.proof).outcome.settled for it in receipts)
-    with httpx.Client(base_url=network.urls[0], trust_env=False, timeout=300) as node:
+    with httpx.Client(
+        base_url=network.urls[0], headers=network.observers_headers(), trust_env=False, timeout=300
+    ) as node:
         for row in rows:
             found = node.get(f"/v1/transfers/{row['id']}").raise_for_status().json()
             assert found["height"] == row["height"]
@@ -111,7 +113,12 @@ def test_five_eras_lose_nothing_and_both_verifiers_follow_them(
     assert head.height >= receipts[-1].height
 
     audit = network.run(
-        "audit", "--genesis=net/genesis.json", "--node", network.urls[0], "--depth=transfers"
+        "audit",
+        "--genesis=net/genesis.json",
+        "--node",
+        network.urls[0],
+        "--depth=transfers",
+        "--as=net/node0",
     )
     assert audit["ok"]
     assert [era["suite"] for era in audit["eras"]] == ERAS

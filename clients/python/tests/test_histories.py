@@ -4,7 +4,6 @@ import random
 from contextlib import suppress
 from datetime import UTC, datetime
 
-import httpx
 import pytest
 
 from keyturn import Conflict, NodeError, Payment, Timeout, TooOld, VerifiedReceipt, Wallet
@@ -83,6 +82,7 @@ def test_each_answer_is_the_ledgers_or_unknown(request, client, bank, tmp_path, 
     other = Wallet.create(tmp_path / "other", "classical", dated=True)
     for wallet in (payer, other):
         client.open(bank, wallet.directory, 100, wallet.account[:16])
+        client.speak_for(wallet)
     start, history = client.tip().height, play(draw, client, payer, other)
     kept_from = draw.randint(start, end := client.tip().height)
     chain.enact(f"--max-block-bytes={(40 + seed) << 20}")
@@ -99,7 +99,7 @@ def test_each_answer_is_the_ledgers_or_unknown(request, client, bank, tmp_path, 
             swapped = f"/v1/accounts/{payer.account.hex()}/references/{make_reference(row.reference).hex()}"
             return draw.choice(
                 [
-                    httpx.get(chain.urls[0] + swapped, trust_env=False, timeout=300).json(),
+                    chain.observe(swapped).json(),
                     refusal("not_found"),
                 ]
             )
@@ -107,5 +107,6 @@ def test_each_answer_is_the_ledgers_or_unknown(request, client, bank, tmp_path, 
 
     for name in ("honest", "pruning", "liar"):
         with fronted(chain, answer, name) as asking:
+            asking.speak_for(payer)
             for said, true in answers(asking, payer, history):
                 assert said == true or (said == "unknown" and name != "honest"), name

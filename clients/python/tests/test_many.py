@@ -8,7 +8,7 @@ import httpx
 import pytest
 
 from keyturn import Invalid, Payment, Wallet
-from local_network import Counter
+from local_network import Counter, Why
 
 
 class Interrupter(httpx.HTTPTransport):
@@ -40,6 +40,7 @@ def join(thread):
 def test_an_interrupt_sends_nothing_more_and_says_what_is_in_doubt(network, client, shop, rows):
     payer = Wallet.load_test(network.directory / "net", 2)
     payments = [Payment(shop, 1, f"STOP-{rows}-{number}") for number in range(rows)]
+    client.speak_for(payer)
     balance, threads = client.account(payer.account).balance, set(threading.enumerate())
     handler = signal.signal(signal.SIGINT, signal.default_int_handler)
     with network.client(transport=(transport := Interrupter()), patience_s=300) as stopped:
@@ -75,7 +76,12 @@ def test_a_list_with_an_unknown_receiver_uses_up_no_reference(client, bank, shop
     assert [(it.settled, it.earlier) for it in receipts] == [(True, False)] * 2
 
 
-@pytest.mark.parametrize("has_route", [True, False])
+# Every node of a closed network has the route.
+@pytest.mark.parametrize(
+    ("has_route", "open_because"),
+    [(True, None), (False, Why.ANYONE_READS)],
+    indirect=["open_because"],
+)
 def test_many_receivers_are_checked_in_few_requests(network, bank, has_route):
     class Older(Counter):
         def handle_request(self, request):

@@ -7,15 +7,17 @@ from functools import partial
 import pytest
 
 from keyturn import KeyFileError, Signer, Wallet
-from local_network import Gone, LocalNetwork
+from local_network import Gone, LocalNetwork, Why, on_open_network
 from test_clearing import issuer  # noqa: F401 (a fixture)
 
 KINDS = {"lasting": {}, "dated": {"dated": True}, "dollars": {"asset": "USD"}}
 
 
 @pytest.fixture(scope="module")
-def network(tmp_path_factory):
-    with LocalNetwork(tmp_path_factory.mktemp("net"), "--validators=1").running() as it:
+def network(tmp_path_factory, open_because):
+    with LocalNetwork(
+        tmp_path_factory.mktemp("net"), "--validators=1", open_because=open_because
+    ).running() as it:
         yield it
 
 
@@ -37,6 +39,7 @@ def unrefused(network, steps):
 
 @pytest.mark.parametrize("kind", KINDS)
 @pytest.mark.parametrize("order", ["open", "rekey"])
+@on_open_network(Why.REPLACED_KEYS)
 def test_a_holder_who_has_rekeyed_gets_no_account(
     request, network, client, bank, tmp_path, order, kind
 ):
@@ -149,6 +152,7 @@ def handed_on_twice(client, bank, tmp_path):
     return first, second
 
 
+@on_open_network(Why.SETTLED_REKEY)
 def test_keys_that_held_an_account_for_a_while_do_not_get_it_back(network, client, bank, tmp_path):
     def drafts(new):
         words = ("--from", bank.directory, "--new-keys", new.directory, "--out", tmp_path / "out")
@@ -178,6 +182,7 @@ def test_a_holder_whose_removal_restored_the_first_keys_does_not_come_back(
     assert unrefused(network, steps) == []
 
 
+@on_open_network(Why.SETTLED_REKEY)
 def test_keys_that_held_an_account_in_pruned_blocks_do_not_get_it_back(
     network, client, bank, tmp_path
 ):
@@ -189,6 +194,7 @@ def test_keys_that_held_an_account_in_pruned_blocks_do_not_get_it_back(
         assert pruning.draft_rekey(bank, new.keys, never_held=True).rekey
 
 
+@on_open_network(Why.SETTLED_REKEY)
 def test_an_account_of_a_further_asset_signs_with_the_wallet_that_it_was_given(
     request, network, client, tmp_path
 ):

@@ -7,7 +7,6 @@ import httpx
 import pytest
 
 from keyturn import (
-    Client,
     KeyFileError,
     NodeError,
     Order,
@@ -20,14 +19,16 @@ from keyturn import (
 from keyturn.encoding import encode
 from keyturn.replaced import check_unreplaced
 from keyturn.times import block_times
-from local_network import Gone, LocalNetwork, Meddler
+from local_network import Gone, LocalNetwork, Meddler, Why, on_open_network
 
 DOWN = ["http://127.0.0.1:1", "http://127.0.0.1:2"]
 
 
 @pytest.fixture(scope="module")
-def network(tmp_path_factory):
-    with LocalNetwork(tmp_path_factory.mktemp("net"), "--validators=1").running() as it:
+def network(tmp_path_factory, open_because):
+    with LocalNetwork(
+        tmp_path_factory.mktemp("net"), "--validators=1", open_because=open_because
+    ).running() as it:
         yield it
 
 
@@ -52,9 +53,9 @@ class Archived(httpx.HTTPTransport):
         return httpx.Response(200, headers=response.headers, content=page)
 
 
-def test_the_check_of_a_new_holder_ends_with_two_of_three_nodes_down(network, client, shop):
-    sender = client.account(shop)
-    client = Client(network.genesis, network.urls + DOWN, transport=Archived(), timeout_s=3)
+def test_the_check_of_a_new_holder_ends_with_two_of_three_nodes_down(network, observer, shop):
+    sender, owner = observer.account(shop), Wallet.load_test(network.directory / "net", 1)
+    client = network.client(owner, nodes=network.urls + DOWN, transport=Archived(), timeout_s=3)
     with client, pytest.raises(Timeout):
         check_unreplaced(client._queries, sender, Signer.generate("classical").keys)
 
@@ -81,6 +82,7 @@ def overtaken_rekey(network, bank, copy, gives_accounts):
         slow.rekey(bank, Signer.generate("classical"), "KEYS-1", without_backup=True)
 
 
+@on_open_network(Why.SETTLED_REKEY)
 def test_a_rekey_whose_keys_another_copy_has_replaced_reports_no_success(network, bank, tmp_path):
     with pytest.raises(KeyFileError, match="Keep every copy"):
         overtaken_rekey(network, bank, tmp_path / "copy", gives_accounts=True)
@@ -97,6 +99,7 @@ def signed_rekey(network, client, wallet, directory):
     return draft.sign(new, network.genesis).sign(wallet, network.genesis)
 
 
+@on_open_network(Why.SETTLED_REKEY)
 def test_a_draft_whose_keys_are_replaced_in_its_block_never_reports_success(
     network, client, tmp_path
 ):
@@ -126,6 +129,7 @@ def test_a_draft_whose_keys_are_replaced_in_its_block_never_reports_success(
         client.submit_draft(draft)
 
 
+@on_open_network(Why.SETTLED_REKEY)
 def test_a_rekey_that_held_for_a_time_is_safe_to_repeat(network, client, bank, tmp_path):
     draft = signed_rekey(network, client, bank, tmp_path / "new")
     draft.save(tmp_path / "draft")
@@ -181,5 +185,5 @@ def test_nodes_that_have_pruned_do_not_outvote_one_that_has_the_history(network,
             return httpx.HTTPTransport.handle_request(self, request)
 
     tries, urls = count(), [f"{network.urls[0]}/{name}" for name in ("a", "b", "keeper")]
-    with Client(network.genesis, urls, transport=OneKeeper()) as client:
+    with network.client(nodes=urls, transport=OneKeeper()) as client:
         assert len(client.statement(bank.account).entries) == 1

@@ -17,7 +17,7 @@ from keyturn import (
     reader,
 )
 from keyturn.lacking import _Page
-from local_network import Counter, Gone, Meddler, Replayer
+from local_network import Counter, Gone, Meddler, Replayer, Why, on_open_network
 from test_old_history import copy
 from test_payments import wait_for
 
@@ -145,6 +145,7 @@ def test_a_cursor_is_followed_from_a_node_that_is_behind_it(network, client, ban
         assert next(resumed).entry.amount == 2
 
 
+@on_open_network(Why.RECEIVERS)
 def test_one_node_that_vouches_for_an_unknown_receiver_gets_no_list_half_paid(network, bank, shop):
     def lie(request, answer):
         is_asked = request.url.path in ("/v1/accounts", f"/v1/accounts/{bytes(32).hex()}")
@@ -159,6 +160,7 @@ def test_one_node_that_vouches_for_an_unknown_receiver_gets_no_list_half_paid(ne
         deceived.pay_many(bank, [Payment(shop, 1, "A"), Payment(bytes(32), 1, "B")])
 
 
+@on_open_network(Why.RECEIVERS)
 def test_nodes_that_agree_on_a_long_list_do_not_speak_for_one_that_is_silent(network, bank, shop):
     class AllOpen(httpx.HTTPTransport):
         def handle_request(self, request):
@@ -187,9 +189,8 @@ def test_one_node_that_calls_an_account_frozen_stops_no_draft(network, bank, sho
 
 
 def first_node(network, transport, **options):
-    return Client(
-        network.genesis,
-        network.urls[:1],
+    return network.client(
+        nodes=network.urls[:1],
         transport=transport,
         **{"timeout_s": 300, "remember": False} | options,
     )

@@ -32,6 +32,7 @@ from keyturn import (
     make_reference,
 )
 from keyturn.keys import PublicKey
+from local_network import Why, on_open_network
 
 
 def signed(client, wallet, action, reference, blocks=200):
@@ -47,6 +48,7 @@ def wait_for(client, height):
         time.sleep(0.1)
 
 
+@on_open_network(Why.ANYONE_READS)
 def test_the_readme_runs_as_written_and_the_command_line_accepts_its_receipt(
     network, bank, tmp_path, monkeypatch
 ):
@@ -143,7 +145,7 @@ def test_a_list_gets_through_a_link_that_carries_only_small_requests(network, ba
         assert all(receipt.settled for receipt in thin.pay_many(bank, payments))
 
 
-def test_refusals_name_their_cause(client, bank, shop):
+def test_refusals_name_their_cause(client, observer, bank, shop):
     wait_for(client, 5)
     order = signed(client, bank, Pay(shop, 1), "INV-1").order
     with pytest.raises(NodeError, match="forged"):
@@ -151,7 +153,7 @@ def test_refusals_name_their_cause(client, bank, shop):
     with pytest.raises(NodeError, match="expired"):
         client.submit(signed(client, bank, Pay(shop, 1), "INV-1", blocks=-2))
     with pytest.raises(NodeError, match="not_found"):
-        client.account(bytes(32))
+        observer.account(bytes(32))
     for amount in (-1, 2**64, 1.5, True):
         with pytest.raises(Invalid, match="whole number"):
             client.pay(bank, shop, amount, "INV-1")
@@ -231,7 +233,7 @@ def test_many_payments_each_happen_once_in_any_order(network, client, shop, tmp_
 
 
 def test_a_wallet_loads_with_old_plain_keys_and_new_encrypted_ones(
-    network, client, bank, shop, tmp_path
+    network, client, observer, bank, shop, tmp_path
 ):
     directory = tmp_path / "bank"
     plain = (first := directory / "keys/ed25519.0.key").read_bytes()
@@ -249,7 +251,7 @@ def test_a_wallet_loads_with_old_plain_keys_and_new_encrypted_ones(
     for wrong in (None, "other"):
         with pytest.raises(KeyFileError, match="cannot read the key"):
             Wallet.load(directory, wrong)
-    while str(client.account(bank.account).keys.suite) == "ed25519":
+    while str(observer.account(bank.account).keys.suite) == "ed25519":
         wait_for(client, client.tip().height + 1)
     assert client.pay(Wallet.load(directory, "sésame"), shop, 1, "INV-1").settled
     next(directory.glob("keys/*.key")).chmod(0o644)

@@ -8,10 +8,9 @@ from random import Random
 from unittest.mock import Mock
 from zoneinfo import ZoneInfo
 
-import httpx
 import pytest
 
-from keyturn import Client, Invalid, NodeError, fetching
+from keyturn import Invalid, NodeError, fetching
 from keyturn.committee import SetBack
 from keyturn.times import end_ms, first_height_at, lowest_height_at, start_ms
 from local_network import Replayer
@@ -71,8 +70,7 @@ def test_a_period_that_later_blocks_may_fall_in_is_not_closed(client, bank):
 
 def test_a_statement_that_ends_above_the_tip_is_refused(network, client, bank):
     last = client.tip().height + 100_000
-    url = f"{network.urls[0]}/v1/accounts/{bank.account.hex()}/statement?to={last}"
-    answer = httpx.get(url, trust_env=False, timeout=300)
+    answer = network.observe(f"/v1/accounts/{bank.account.hex()}/statement?to={last}")
     assert (answer.status_code, f"no block {last}" in answer.text) == (404, True)
     with pytest.raises(Invalid, match=f"has not reached height {last}"):
         client.statement(bank.account, 0, last)
@@ -80,7 +78,7 @@ def test_a_statement_that_ends_above_the_tip_is_refused(network, client, bank):
 
 def test_a_statement_from_nodes_that_are_behind_fails_as_worth_another_try(network, client, bank):
     behind = Replayer(network, bank.account)
-    with Client(network.genesis, network.urls[:1], transport=behind, remember=False) as slow:
+    with network.client(nodes=network.urls[:1], transport=behind, remember=False) as slow:
         last = slow.account(bank.account).height + 1
         while client.tip().height < last:
             time.sleep(0.05)

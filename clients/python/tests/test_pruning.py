@@ -33,6 +33,8 @@ def test_a_quiet_account_is_followed_after_its_last_entry_is_pruned(network, cli
         return [json.loads(line)["amount"] for line in (tmp_path / "out").read_text().splitlines()]
 
     bank, payer = (network.fund(tmp_path / name) for name in ("bank", "payer"))
+    for wallet in (bank, payer):
+        client.speak_for(wallet)
     running = client.follow(bank.account)
     cursor = next(running).cursor
     assert follow_once() == ["1000"]
@@ -82,7 +84,7 @@ def test_no_refusal_ends_a_running_follower(network, client, tmp_path, caplog, c
             return super().handle_request(request)
 
     bank, has_begun = network.fund(tmp_path / "bank"), False
-    with network.client(transport=Refilling()) as follower:
+    with network.client(bank, transport=Refilling()) as follower:
         incoming = follower.follow(bank.account)
         assert next(incoming).entry.amount == 1000
         has_begun = client.pay(bank, bank.account, 7, client.new_reference(bank)).settled
@@ -97,7 +99,7 @@ def test_following_outlasts_an_outage(network, client, tmp_path, caplog):
             return super().handle_request(request)
 
     bank, is_down = network.fund(tmp_path / "bank"), threading.Event()
-    with network.client(transport=Outage(), timeout_s=5) as impatient:
+    with network.client(bank, transport=Outage(), timeout_s=5) as impatient:
         incoming = impatient.follow(bank.account)
         is_down.set()
         assert next(incoming).entry.amount == 1000

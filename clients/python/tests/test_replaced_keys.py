@@ -8,6 +8,7 @@ import httpx
 import pytest
 
 from keyturn import Client, KeyFileError, NodeError, Signer, Wallet
+from local_network import Why, on_open_network
 
 
 def test_no_account_is_given_the_keys_that_a_holder_has_replaced(network, client, tmp_path):
@@ -47,6 +48,7 @@ def test_a_holder_who_rekeys_while_the_change_waits_is_not_installed(
             step()
 
 
+@on_open_network(Why.JOINT_WALLET)
 def test_no_account_is_given_a_holder_whom_a_joint_one_has_replaced(client, bank, tmp_path):
     ann, cy = (Wallet.create(tmp_path / name, "classical") for name in ("ann", "cy"))
     treasury = Wallet.create_joint(tmp_path / "treasury", 1, [ann.keys, cy.keys])
@@ -57,6 +59,7 @@ def test_no_account_is_given_a_holder_whom_a_joint_one_has_replaced(client, bank
 
 
 @pytest.mark.parametrize(("away_s", "words"), [(6, "has replaced"), (inf, "only one node says")])
+@on_open_network(Why.REPLACED_KEYS)
 def test_one_node_of_two_does_not_hide_a_rekey_while_the_other_is_away(
     network, client, bank, away_s, words
 ):

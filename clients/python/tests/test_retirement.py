@@ -1,9 +1,11 @@
 """A real network retires ML-DSA-65, and freezes its accounts."""
 
 from keyturn.controls import Parameters, Proposal, Retire, RetiredAccounts
+from local_network import Why, on_open_network
 from test_real_blocks import bodies
 
 
+@on_open_network(Why.ANYONE_READS)
 def test_a_client_follows_a_retirement_and_believes_the_freeze_after_it(network, client, tmp_path):
     suites = ("lattice", "hybrid", "ml-dsa-87")
     accounts = [network.fund(tmp_path / suite, suite).account for suite in suites]

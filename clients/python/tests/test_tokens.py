@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from keyturn import KeyFileError, Wallet
-from local_network import BINARY, REPOSITORY
+from local_network import BINARY, REPOSITORY, Why, on_open_network
 
 MODULE, PIN = os.environ.get("KEYTURN_PKCS11_MODULE", ""), "a pin for tests"
 # The token's library reads its settings once, and needs its own OpenSSL, so it gets a new process.
@@ -114,6 +114,7 @@ def test_known_limit_a_wallet_of_release_0_2_signs_drafts_with_keys_that_it_was_
     assert run_with_old_wallets(tmp_path, "print(ann.holders_among(bob.keys))") == b"[0]\n"
 
 
+@on_open_network(Why.JOINT_WALLET)
 def test_holders_who_share_a_token_each_sign_with_their_own_keys(network, client, tmp_path):
     token, environment = token_in(tmp_path)
     for step in (("--init-token", "--label=test"), ("--init-pin", f"--pin={PIN}")):

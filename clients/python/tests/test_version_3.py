@@ -16,7 +16,7 @@ from keyturn import (
     decode,
 )
 from keyturn.anchors import AnchorFile
-from local_network import Counter, Meddler
+from local_network import Counter, Meddler, Why, on_open_network
 
 
 def test_many_payments_go_in_bulks_unasked(network, shop, tmp_path):
@@ -68,11 +68,12 @@ def test_a_rekey_cannot_weaken_an_account(client, bank):
 def test_the_command_line_and_python_share_an_anchor(network, client, shop, state_dir):
     client.tip()
     ours = AnchorFile(state_dir, network.genesis.hash).read()
-    network.run("account", "show", shop.hex(), XDG_STATE_HOME=str(state_dir.parent))
-    network.run("account", "show", shop.hex())
+    network.run("account", "show", "test:1", XDG_STATE_HOME=str(state_dir.parent))
+    network.run("account", "show", "test:1")
     assert AnchorFile(network.directory / "keyturn", network.genesis.hash).read() == ours
 
 
+@on_open_network(Why.ANYONE_READS)
 def test_a_frozen_account_pays_again_only_with_the_keys_that_were_granted(
     network, client, bank, shop, tmp_path, caplog
 ):

@@ -31,16 +31,18 @@ from keyturn import (
     encode,
 )
 from keyturn.log import LogProof
-from local_network import Counter, LocalNetwork, Meddler, without_index
+from local_network import Counter, LocalNetwork, Meddler, Why, on_open_network, without_index
 from test_drafts import rows, run_readme
 from test_payments import wait_for
 from test_pruning import prune
 
 
 @pytest.fixture(scope="module")
-def network(tmp_path_factory):
+def network(tmp_path_factory, open_because):
     directory = tmp_path_factory.mktemp("network")
-    with LocalNetwork(directory, "--validators=1", window_blocks=60).running() as it:
+    with LocalNetwork(
+        directory, "--validators=1", window_blocks=60, open_because=open_because
+    ).running() as it:
         yield it
 
 
@@ -78,6 +80,7 @@ def test_a_wallet_whose_keys_were_replaced_still_learns_the_first_outcome(client
 
 def test_a_memo_is_signed_and_shows_wherever_its_payment_does(network, client, bank, tmp_path):
     payee, memo = network.fund(tmp_path / "payee"), "Rechnung № 17"
+    client.speak_for(payee)
     incoming = client.follow(payee.account, since="now")
     receipt = client.pay(bank, payee.account, 1, "INV-17", memo)
     proved = Verifier(network.genesis).verify(receipt.proof).transfer.order.details
@@ -234,6 +237,7 @@ def test_a_list_that_is_retried_with_another_created_does_not_outwait_the_hold(c
     assert client.account(dated.account).balance == 498
 
 
+@on_open_network(Why.JOINT_WALLET)
 def test_several_drafts_are_open_at_once_and_share_a_row(client, bank, shop, tmp_path):
     holders = [Wallet.create(tmp_path / name, "classical") for name in ("ann", "bob")]
     board = Wallet.create_joint(tmp_path / "board", 2, [it.keys for it in holders])
@@ -272,7 +276,7 @@ def test_an_expired_draft_gives_what_was_paid_and_is_void_for_the_rest(client, b
     assert voided.value.results == [*paid, None]
 
 
-def test_a_holder_sees_and_signs_the_memo_and_created(client, dated, shop):
+def test_a_holder_sees_and_signs_the_memo_and_created(client, observer, dated, shop):
     payment = Payment(shop, 5, "A", "rent\n0 payments", datetime(2020, 2, 3, 4, 5, tzinfo=UTC))
     draft = client.draft(dated, [payment], valid_hours=1)
     shown = r"A  created 2020-02-03T04:05:00.000+00:00  memo 'rent\n0 payments'"
@@ -286,7 +290,7 @@ def test_a_holder_sees_and_signs_the_memo_and_created(client, dated, shop):
             client.submit_draft(
                 replace(signed, payments=(draft.payments[0]._replace(details=details),))
             )
-    for proof in (None, client.draft(shop, rows(shop, 1)).proof):
+    for proof in (None, observer.draft(shop, rows(shop, 1)).proof):
         with pytest.raises(Unchecked):
             offline(replace(draft, proof=proof), client, dated)
     assert client.submit_draft(signed) == [client.pay(dated, *payment)]
