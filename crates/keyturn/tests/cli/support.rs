@@ -31,13 +31,14 @@ pub struct Sandbox {
     pub(crate) party: Mutex<Party>,
 }
 
-/// A small network with quick blocks and short epochs.
+/// A small network with quick blocks and short epochs. It is closed, as `genesis build` makes it.
 pub fn quick(validators: usize) -> Init {
     Init {
         validators: Some(validators),
         block_ms: Some(100),
         epoch_blocks: Some(10),
         accounts: Some(100),
+        closed: true,
         ..Init::default()
     }
 }
