@@ -33,9 +33,9 @@ class Why(Enum):
     JOINT_WALLET = "a joint account's wallet takes the place of its holder's pass"
     SETTLED_REKEY = "a settled change of keys times out if the sender's pass has ended with it"
     JOINT_CLAIM = "the holders of a frozen joint account cannot claim it"
-    DATED_INDEX = "a dated account reads whole blocks to learn of its references"
     RECEIVERS = "one node's word decides whether a receiver exists"
     OTHER_NETWORK = "a node of another network is not named as the cause of a refusal"
+    MISSING_KEYS = "a wallet whose keys do not count is not told what it lacks"
     REPLACED_KEYS = "nobody checks whether another account has replaced a new holder's keys"
 
 
@@ -75,7 +75,7 @@ class LocalNetwork(Localnet):
             "--epoch-blocks=20",
             f"--window-blocks={window_blocks}",
             *([f"--protocol-version={version}"] if version else []),
-            *(["--closed"] if self.is_closed else []),
+            *(["--closed"] if self.is_closed and "--closed" not in options else []),
             *options,
         )
         self.genesis = Genesis.load(directory / "net/genesis.json")

@@ -18,7 +18,7 @@ from keyturn import (
     Verifier,
     Wallet,
 )
-from local_network import LocalNetwork, Why, on_open_network
+from local_network import LocalNetwork
 from test_payments import wait_for
 
 
@@ -38,7 +38,6 @@ def options(wallet, payment):
 
 
 @pytest.mark.parametrize("maker", ["python", "command line"])
-@on_open_network(Why.DATED_INDEX)
 def test_either_opens_the_others_dated_wallet_and_repeats_its_payment(
     network, client, bank, shop, tmp_path, maker
 ):

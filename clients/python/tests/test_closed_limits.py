@@ -4,7 +4,6 @@ from dataclasses import replace
 
 import pytest
 
-import test_fates
 from keyturn import (
     Client,
     Invalid,
@@ -134,9 +133,10 @@ def test_known_limit_python_names_a_closed_node_of_another_network_as_the_cause(
 
 
 @pytest.mark.xfail(raises=NodeError, strict=True)
-def test_known_limit_python_skips_pruned_dated_references_on_a_closed_network(
-    network, client, dated, shop, tmp_path
+def test_known_limit_python_tells_an_old_wallet_what_it_lacks_on_a_closed_network(
+    network, client, bank, shop
 ):
-    test_fates.test_a_late_retry_with_another_time_is_no_second_payment(
-        network, client, dated, shop, tmp_path
-    )
+    old = Wallet(bank.signer(bank.keys))
+    assert client.rekey(bank, Signer.generate("lattice"), "KEYS", without_backup=True).settled
+    with network.client(old) as stale, pytest.raises(KeyFileError):
+        stale.pay(old, shop, 1, "RENT")

@@ -6,6 +6,7 @@ from itertools import islice
 import pytest
 
 from keyturn import Invalid, KeyFileError, Payment, Signer, Wallet
+from local_network import Why, on_open_network
 from test_payments import wait_for
 
 NAMES = ("OLD-0", "OLD-19", "LATE", "LAST")
@@ -53,6 +54,7 @@ def copies(network, shop, tmp_path_factory):
 
 @pytest.mark.parametrize("harm", HARMS)
 @pytest.mark.parametrize("pattern", FILES)
+@on_open_network(Why.MISSING_KEYS)
 def test_a_harmed_file_is_mended_or_named(network, observer, copies, shop, tmp_path, pattern, harm):
     (root, account), (may_stop, remedy), stops = copies, FILES[pattern], []
     for since in (0, observer.tip().height):

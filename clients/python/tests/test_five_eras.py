@@ -95,7 +95,8 @@ def test_five_eras_lose_nothing_and_both_verifiers_follow_them(
     network.run(
         "account", "rekey", "--without-backup", tmp_path / "bank", "--suite", f"ed25519+{SMALL}"
     )
-    last = client.pay(Wallet.load(tmp_path / "bank"), shop, 1, "rekeyed")
+    network.party = rekeyed = Wallet.load(tmp_path / "bank")
+    last = client.pay(rekeyed, shop, 1, "rekeyed")
     assert last.settled
 
     schedule = client.verifier.schedule

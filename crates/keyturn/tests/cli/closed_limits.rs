@@ -128,27 +128,6 @@ fn known_limit_holders_claim_a_frozen_account_on_a_closed_network() {
 }
 
 #[test]
-#[should_panic(expected = "the second machine is refused")]
-fn known_limit_a_dated_account_pays_from_a_second_machine_on_a_closed_network() {
-    let sandbox = Sandbox::new();
-    let net = sandbox.network(&closed(crate::paying::short_window(1)));
-    sandbox.ok("account new bank --suite classical --dated");
-    sandbox.ok("account open bank --from test:0 --amount 1000");
-    let pay = |reference: &str| {
-        let now = sandbox.ok("account show bank")["time"].as_u64().unwrap();
-        let created = keyturn_chain::format_time(now);
-        format!(
-            "transfer --from bank --to test:1 --amount 1 --reference {reference} --created {created}"
-        )
-    };
-    sandbox.ok(&pay("A"));
-    wait_blocks(&net, 0, 45);
-    sandbox.forget_anchors();
-    shell(&sandbox, "mv bank used; mkdir bank; cp -a used/{account.json,keys} bank");
-    ok_but_for(&sandbox, ("not_permitted", "the second machine is refused"), &pay("B"));
-}
-
-#[test]
 #[should_panic(expected = "the file is refused")]
 fn known_limit_a_begun_file_goes_on_where_its_statement_is_pruned_on_a_closed_network() {
     let (sandbox, net) = with_closed_bank();

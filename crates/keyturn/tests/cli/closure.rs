@@ -36,8 +36,6 @@ pub enum Why {
     SettledRekey,
     /// The holders of a frozen joint account cannot claim it.
     JointClaim,
-    /// A dated account reads whole blocks to learn of its references.
-    DatedIndex,
     /// The check of a begun file reads whole blocks where its statement is pruned.
     BegunFile,
     /// One node's word decides whether a receiver exists.

@@ -14,18 +14,13 @@ use keyturn_payments::period::now_ms;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use super::fates::{now, with_dated_bank_on};
+use super::fates::{now, with_dated_bank};
 use super::files_of_payments::write;
 use super::{balance, shell};
-use crate::closure::{Why, open};
 use crate::gateway::{Gateway, ok, orders, refused, send};
 use crate::operators::api;
 use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, until, wait_blocks};
-
-fn with_dated_bank(window: u64) -> (Sandbox, Localnet) {
-    with_dated_bank_on(open(Why::DatedIndex, crate::support::quick(1)), window)
-}
 
 fn transfer(sandbox: &Sandbox, reference: &str) -> String {
     let payment = "transfer --from bank --to test:1 --amount 1";
