@@ -36,7 +36,6 @@ class Why(Enum):
     RECEIVERS = "one node's word decides whether a receiver exists"
     OTHER_NETWORK = "a node of another network is not named as the cause of a refusal"
     MISSING_KEYS = "a wallet whose keys do not count is not told what it lacks"
-    REPLACED_KEYS = "nobody checks whether another account has replaced a new holder's keys"
 
 
 def on_open_network(why: Why) -> pytest.MarkDecorator:
@@ -60,7 +59,9 @@ class LocalNetwork(Localnet):
         window_blocks: int = 200,
         release: bool = False,
         open_because: Why | None = None,
+        closed: bool = True,
     ) -> None:
+        assert closed, "an open network needs `open_because`"
         is_old = release or (version or OLDEST_LIVE) < OLDEST_LIVE
         if is_old and not RELEASE:
             pytest.skip("needs release 0.4.1, in KEYTURN_RELEASE_0_4")

@@ -18,7 +18,7 @@ WINDOW = 40
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
     directory = tmp_path_factory.mktemp("network")
-    network = LocalNetwork(directory, "--closed", "--validators=1", window_blocks=WINDOW)
+    network = LocalNetwork(directory, "--validators=1", window_blocks=WINDOW)
     with network.running():
         yield network
 

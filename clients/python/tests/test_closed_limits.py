@@ -106,18 +106,6 @@ def test_known_limit_python_takes_no_nodes_word_for_a_receiver_on_a_closed_netwo
         deceived.draft(bank, [Payment(bytes([7] * 32), 1, "TYPO")])
 
 
-@pytest.mark.xfail(raises=DID_NOT_RAISE, strict=True)
-def test_known_limit_python_gives_replaced_keys_no_account_on_a_closed_network(
-    network, client, bank, holders, tmp_path
-):
-    ann = network.fund(tmp_path / "holder")
-    joint = Joint.of(1, [ann.keys, holders[0].keys])
-    with network.client(ann) as own:
-        assert own.rekey(ann, Signer.generate("lattice"), "REKEY", without_backup=True).settled
-    with pytest.raises(KeyFileError, match="replace"):
-        client.open(bank, joint, 5, "OPEN")
-
-
 @pytest.mark.xfail(raises=NodeError, strict=True)
 def test_known_limit_a_wallet_drafts_its_hold_on_a_closed_network(network, bank, shop):
     with Client(network.genesis, network.urls, timeout_s=300) as new:

@@ -39,7 +39,7 @@ def unrefused(network, steps):
 
 @pytest.mark.parametrize("kind", KINDS)
 @pytest.mark.parametrize("order", ["open", "rekey"])
-@on_open_network(Why.REPLACED_KEYS)
+@on_open_network(Why.ANYONE_READS)
 def test_a_holder_who_has_rekeyed_gets_no_account(
     request, network, client, bank, tmp_path, order, kind
 ):

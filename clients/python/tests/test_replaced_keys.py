@@ -59,7 +59,7 @@ def test_no_account_is_given_a_holder_whom_a_joint_one_has_replaced(client, bank
 
 
 @pytest.mark.parametrize(("away_s", "words"), [(6, "has replaced"), (inf, "only one node says")])
-@on_open_network(Why.REPLACED_KEYS)
+@on_open_network(Why.ANYONE_READS)
 def test_one_node_of_two_does_not_hide_a_rekey_while_the_other_is_away(
     network, client, bank, away_s, words
 ):

@@ -11,7 +11,7 @@ from local_network import LocalNetwork
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
     folder = tmp_path_factory.mktemp("net")
-    with LocalNetwork(folder, "--validators=1", closed=True).running() as it:
+    with LocalNetwork(folder, "--validators=1").running() as it:
         yield it
 
 

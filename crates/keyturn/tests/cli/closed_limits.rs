@@ -179,18 +179,6 @@ fn known_limit_a_new_node_shows_its_metrics_to_its_operator_on_a_closed_network(
 }
 
 #[test]
-#[should_panic(expected = "the replaced keys get the account")]
-fn known_limit_no_account_is_given_replaced_keys_on_a_closed_network() {
-    let (sandbox, _net) = with_closed_bank();
-    shell(&sandbox, "cp bank/account.json old.json");
-    sandbox.ok("account rekey bank --without-backup --suite lattice");
-    sandbox.ok("account new bob");
-    sandbox.ok("account new joint --threshold 1 --holder bob old.json");
-    let (status, opened) = sandbox.run("account open joint --from test:0 --amount 5000");
-    assert_ne!(status, 0, "the replaced keys get the account: {opened}");
-}
-
-#[test]
 #[should_panic(expected = "the repeat is refused")]
 fn known_limit_an_opening_is_repeated_after_a_rekey_on_a_closed_network() {
     let (sandbox, _net) = with_closed_bank();

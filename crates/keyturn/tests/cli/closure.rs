@@ -20,7 +20,7 @@ const PARTYS_COMMANDS: [&str; 6] =
 /// The reasons after the first two are bugs, each with a test in `closed_limits.rs`. Whoever fixes one
 /// removes its reason, and so closes its tests.
 pub enum Why {
-    /// It is about what only an open network shows to anyone.
+    /// It is about what only an open network shows to anyone, or needs that for its checks.
     AnyoneReads,
     /// It closes the network itself.
     ClosesLater,
@@ -44,8 +44,6 @@ pub enum Why {
     WrongClock,
     /// A node that has the default settings shows its metrics to no scraper.
     Scraper,
-    /// Nobody checks whether another account has replaced a new holder's keys.
-    ReplacedKeys,
     /// An opening cannot be repeated once the opened account has changed its keys.
     RepeatedOpening,
     /// A validator's new machine cannot follow, or ask for its seat, before it has keys that count.

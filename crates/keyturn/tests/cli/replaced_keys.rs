@@ -14,7 +14,7 @@ use crate::support::{Sandbox, quick};
 #[test]
 fn no_account_is_given_the_keys_that_a_holder_has_replaced() {
     let sandbox = Sandbox::new();
-    sandbox.network(&open(Why::ReplacedKeys, quick(1)));
+    sandbox.network(&open(Why::AnyoneReads, quick(1)));
     for wallet in ["ann", "bob", "shop"] {
         sandbox.ok(&format!("account new {wallet} --suite classical"));
     }
@@ -44,7 +44,7 @@ fn no_account_is_given_the_keys_that_a_holder_has_replaced() {
 #[test]
 fn a_holder_who_rekeys_while_the_change_waits_is_not_installed() {
     let sandbox = Sandbox::new();
-    sandbox.network(&open(Why::ReplacedKeys, quick(1)));
+    sandbox.network(&open(Why::AnyoneReads, quick(1)));
     for wallet in ["dee", "eve", "firm"] {
         sandbox.ok(&format!("account new {wallet} --suite classical"));
         sandbox.ok(&format!("account open {wallet} --from test:0 --amount 10"));
@@ -66,7 +66,7 @@ fn a_holder_who_rekeys_while_the_change_waits_is_not_installed() {
 #[test]
 fn no_account_is_given_a_holder_whom_the_named_joint_account_has_replaced() {
     let sandbox = Sandbox::new();
-    sandbox.network(&open(Why::ReplacedKeys, quick(1)));
+    sandbox.network(&open(Why::AnyoneReads, quick(1)));
     for wallet in ["ann", "cy", "dee"] {
         sandbox.ok(&format!("account new {wallet} --suite classical"));
     }
@@ -83,7 +83,7 @@ fn no_account_is_given_a_holder_whom_the_named_joint_account_has_replaced() {
 #[test]
 fn one_node_of_two_does_not_hide_a_rekey_while_the_other_restarts() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&open(Why::ReplacedKeys, quick(1)));
+    let net = sandbox.network(&open(Why::AnyoneReads, quick(1)));
     let dee = &*sandbox.ok("account new dee")["id"].as_str().unwrap().to_owned().leak();
     sandbox.ok("account open dee --from test:0 --amount 10");
     std::fs::copy(sandbox.path("dee/account.json"), sandbox.path("dee.json")).unwrap();

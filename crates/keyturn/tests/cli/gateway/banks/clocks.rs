@@ -23,7 +23,7 @@ fn a_slow_gateway_counts_a_deadline_from_the_chains_time() {
 
 #[test]
 fn a_gateway_that_is_far_off_sends_nothing_and_is_not_ready_but_answers_a_resend() {
-    let town = Town::new();
+    let town = Town::open(Why::WrongClock);
     let [right, payee] = town.both();
     assert_eq!(right.transfer(&transfer(0), &payee, ACCEPT).1, "ACSC");
     for (number, offset) in [(1, "+9"), (2, "+1h"), (3, "-1h")] {

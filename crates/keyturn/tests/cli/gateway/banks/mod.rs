@@ -20,6 +20,7 @@ use serde_json::Value;
 
 use super::iso20022::{message, post, texts};
 use super::{Gateway, ok, refused};
+use crate::closure::Why;
 use crate::support::{BINARY, Sandbox};
 
 const OPENING: u64 = 500_000_000;
@@ -35,12 +36,16 @@ struct Town {
 impl Town {
     /// Its banks have no gateways yet.
     fn new() -> Self {
+        Self::with("--closed")
+    }
+
+    fn open(_: Why) -> Self {
         Self::with("")
     }
 
     fn with(options: &str) -> Self {
         let sandbox = Sandbox::new();
-        sandbox.ok(&format!("localnet up --dir net --validators 1 --block-ms 100 --epoch-blocks 10 --accounts 100 --closed --banks 2 {options}"));
+        sandbox.ok(&format!("localnet up --dir net --validators 1 --block-ms 100 --epoch-blocks 10 --accounts 100 --banks 2 {options}"));
         let net = Localnet::open(&sandbox.path("net")).unwrap().with_binary(BINARY);
         net.kill_gateways().unwrap();
         Self { sandbox, net }
