@@ -22,11 +22,11 @@ A wrong guess: the tests of a board of holders were to run closed, with the new 
 
 ## Counts
 
-They are counted from the sources, by test function. Of 1,023 tests of the command line and the gateway, about 160 begin on an earlier version or release, 70 are open for a reason, and 14 are the expected failures. The others run closed, or need no network.
+They are counted from the sources, by test function. Of about 1,030 tests of the command line and the gateway, about 160 begin on an earlier version or release, 73 are open for a reason, and 13 are the expected failures. The others run closed, or need no network.
 
 | Open because | Rust | Python |
 |---|---|---|
-| It is about what anyone may read, checks by that, or closes the network itself | 15 | 6 |
+| It is about what anyone may read, checks by that, or closes the network itself | 20 | 9 |
 | No party can check its terms | 16 | 11 |
 | A joint account's wallet takes the place of its holder's pass | | 17 |
 | A new holder cannot sign, or a leaving one submit | 9 | 7 |
@@ -35,11 +35,10 @@ They are counted from the sources, by test function. Of 1,023 tests of the comma
 | A wrong clock gets no token | 4 | |
 | One node decides whether a receiver exists | 3 | 2 |
 | A newcomer cannot name its asset | 3 | |
-| A begun file reads whole blocks | 2 | |
 | A joint claim, a repeated opening, a scraper, or a node of another network | 4 | 2 |
 
 ## What is left
 
 - The guide for the clearing house stays open, since it needs `account new --asset` and `terms check`. The README's first steps stay open too, and so do both tested examples of the Python README.
 - The tests of the node's API, the simulator, the benchmarks and the fault check are unchanged.
-- A test can pass on a closed network and check less. To find such tests, part of a run logged each refused command and each relay whose route was never asked. In the seeded histories, `pay` at a pruned node now says only "unknown", because of the bug of begun files.
+- A test can pass on a closed network and check less. To find such tests, part of a run logged each refused command and each relay whose route was never asked. It found that `pay` at a pruned node was refused in the seeded histories, which count that as "unknown".

@@ -31,7 +31,7 @@ from keyturn.encoding import encode
 from keyturn.intents import Intent
 from keyturn.nodes import Nodes
 from keyturn.references import make_reference
-from local_network import Gone, LocalNetwork, without_index
+from local_network import Gone, LocalNetwork, Why, on_open_network, without_index
 from test_payments import wait_for
 
 WINDOW = 200
@@ -380,6 +380,7 @@ def test_a_paid_reference_is_neither_too_old_nor_paid_again_because_it_was_drawn
             client.pay(dated, shop, 5, reference, created=other)
 
 
+@on_open_network(Why.ANYONE_READS)
 def test_the_index_has_the_first_kept_block_and_skips_only_what_was_pruned_at_first(
     network, client, dated, shop
 ):

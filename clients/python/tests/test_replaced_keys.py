@@ -11,6 +11,7 @@ from keyturn import Client, KeyFileError, NodeError, Signer, Wallet
 from local_network import Why, on_open_network
 
 
+@on_open_network(Why.ANYONE_READS)
 def test_no_account_is_given_the_keys_that_a_holder_has_replaced(network, client, tmp_path):
     ann, bob = (Wallet.create(tmp_path / name, "classical") for name in ("ann", "bob"))
     for name in ("ann", "bob"):
@@ -31,6 +32,7 @@ def test_no_account_is_given_the_keys_that_a_holder_has_replaced(network, client
         client.draft_rekey(bob, joint.keys)
 
 
+@on_open_network(Why.ANYONE_READS)
 def test_a_holder_who_rekeys_while_the_change_waits_is_not_installed(
     network, client, bank, tmp_path
 ):

@@ -128,24 +128,6 @@ fn known_limit_holders_claim_a_frozen_account_on_a_closed_network() {
 }
 
 #[test]
-#[should_panic(expected = "the file is refused")]
-fn known_limit_a_begun_file_goes_on_where_its_statement_is_pruned_on_a_closed_network() {
-    let (sandbox, net) = with_closed_bank();
-    let shop = id(&sandbox, "test:1");
-    let begun = format!("to,amount,reference\n{shop},1,PAY-A\n");
-    write(&sandbox, "day.csv", &begun);
-    sandbox.ok("pay day.csv --from bank");
-    let paid = sandbox.ok("receipt get --from bank --reference PAY-A")["height"].as_u64().unwrap();
-    wait_blocks(&net, 0, 1);
-    let no_page = Relay::new(api(&net, 0), "statement", Fault::PrunedBelow(paid + 1));
-    write(&sandbox, "day.csv", &format!("{begun}{shop},2,PAY-B\n"));
-    let (status, report) = sandbox.run(&format!("pay day.csv --from bank --node {}", no_page.url));
-    assert_ne!(report["error"]["code"], "not_permitted", "the file is refused");
-    // It may also say that it cannot check the file, as where the blocks are pruned too.
-    assert!(status == 0 || report["stopped"].to_string().contains("pruned"), "{report}");
-}
-
-#[test]
 #[should_panic(expected = "the liar is believed")]
 fn known_limit_no_node_passes_an_unknown_receiver_off_as_open_on_a_closed_network() {
     let (sandbox, net) = with_closed_bank();

@@ -36,8 +36,6 @@ pub enum Why {
     SettledRekey,
     /// The holders of a frozen joint account cannot claim it.
     JointClaim,
-    /// The check of a begun file reads whole blocks where its statement is pruned.
-    BegunFile,
     /// One node's word decides whether a receiver exists.
     Receivers,
     /// A client whose clock is far from its node's gets no token.

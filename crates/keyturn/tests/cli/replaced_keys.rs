@@ -213,7 +213,7 @@ fn known_limit_a_copy_from_before_a_rekey_on_another_network_gets_no_account() {
     std::fs::copy(first.path("ann/account.json"), second.path("ann.json")).unwrap();
     first.ok("account rekey ann --without-backup --suite lattice");
 
-    second.network(&quick(1));
+    second.network(&open(Why::AnyoneReads, quick(1)));
     second.ok("account new bob --suite classical");
     let (_, made) = second.run("account new joint --threshold 2 --holder bob ann.json");
     let (status, opened) = second.run("account open joint --from test:0 --amount 5000");

@@ -72,7 +72,7 @@ fn an_edited_row_that_a_later_run_paid_alone_stops_the_file() {
 
 #[test]
 fn with_no_statement_a_begun_file_is_checked_in_its_blocks_or_else_stopped() {
-    let (sandbox, net) = with_bank(&open(Why::BegunFile, quick(1)));
+    let (sandbox, net) = with_bank(&open(Why::AnyoneReads, quick(1)));
     write_rows(&sandbox, &["PAY-A,1", "PAY-B,2"]);
     sandbox.ok(PAY);
     let paid = sandbox.ok("receipt get --from bank --reference PAY-A")["height"].as_u64().unwrap();

@@ -17,8 +17,12 @@ const PAY: &str = "pay day.csv --from bank";
 
 /// A network with a window of `window` blocks, on which the dated account `bank` has 1,000.
 pub(super) fn with_dated_bank(window: u64) -> (Sandbox, Localnet) {
+    with_dated_bank_on(quick(1), window)
+}
+
+pub(super) fn with_dated_bank_on(init: Init, window: u64) -> (Sandbox, Localnet) {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&Init { window_blocks: Some(window), ..quick(1) });
+    let net = sandbox.network(&Init { window_blocks: Some(window), ..init });
     sandbox.ok("account new bank --suite classical --dated");
     sandbox.ok("account open bank --from test:0 --amount 1000");
     (sandbox, net)

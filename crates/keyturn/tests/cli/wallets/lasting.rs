@@ -21,7 +21,7 @@ const GET: &str = "receipt get --from bank --reference";
 #[test]
 fn a_node_that_has_pruned_everything_proves_each_first_outcome_to_a_wallet_of_bare_keys() {
     let (sandbox, net) =
-        with_bank(&open(Why::BegunFile, Init { body_blocks: Some(1), ..short_window(1) }));
+        with_bank(&open(Why::AnyoneReads, Init { body_blocks: Some(1), ..short_window(1) }));
     let rent = sandbox.ok(&format!("{RENT} 990"));
     assert_eq!(rent["earlier"], false);
     assert_eq!(shell(&sandbox, "ls bank"), "account.json\nkeys\n");

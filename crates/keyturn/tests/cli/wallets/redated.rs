@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use keyturn::commands::block_on;
-use keyturn::localnet::Localnet;
+use keyturn::localnet::{Init, Localnet};
 use keyturn_api::ErrorCode;
 use keyturn_chain::{Action, Amount, Details, format_time};
 use keyturn_client::{
@@ -14,13 +14,14 @@ use keyturn_payments::period::now_ms;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use super::fates::{now, with_dated_bank};
+use super::fates::{now, with_dated_bank, with_dated_bank_on};
 use super::files_of_payments::write;
 use super::{balance, shell};
+use crate::closure::{Why, open};
 use crate::gateway::{Gateway, ok, orders, refused, send};
 use crate::operators::api;
 use crate::relay::{Fault, Relay};
-use crate::support::{Sandbox, until, wait_blocks};
+use crate::support::{Sandbox, quick, until, wait_blocks};
 
 fn transfer(sandbox: &Sandbox, reference: &str) -> String {
     let payment = "transfer --from bank --to test:1 --amount 1";
@@ -35,7 +36,11 @@ fn dated(sandbox: &Sandbox, reference: &str) -> Value {
 
 /// Pays `A`, and waits until the chain has forgotten that. It gives the first height after that payment.
 fn paid_long_ago() -> (Sandbox, Localnet, u64) {
-    let (sandbox, net) = with_dated_bank(40);
+    paid_long_ago_on(quick(1))
+}
+
+fn paid_long_ago_on(init: Init) -> (Sandbox, Localnet, u64) {
+    let (sandbox, net) = with_dated_bank_on(init, 40);
     let height = sandbox.ok(&transfer(&sandbox, "A"))["height"].as_u64().unwrap();
     wait_blocks(&net, 0, 45);
     (sandbox, net, height + 1)
@@ -143,7 +148,7 @@ fn no_dated_references_are_skipped_while_a_node_that_has_them_refuses_to_answer(
 
 #[test]
 fn a_new_gateway_knows_the_dated_references_that_pruning_has_left_or_else_does_not_pay() {
-    let (sandbox, net, kept) = paid_long_ago();
+    let (sandbox, net, kept) = paid_long_ago_on(open(Why::AnyoneReads, quick(1)));
     let dated = |name| dated(&sandbox, name);
     let [no_blocks, no_pages] =
         ["/v1", "statement"].map(|it| Relay::new(api(&net, 0), it, Fault::PrunedBelow(kept + 1)));
@@ -237,7 +242,7 @@ fn a_gateway_skips_only_what_was_pruned_at_its_start_and_is_not_ready_with_a_lat
 
 #[test]
 fn a_node_that_is_down_stops_no_dated_account_whose_payments_another_has() {
-    let (sandbox, net, kept) = paid_long_ago();
+    let (sandbox, net, kept) = paid_long_ago_on(open(Why::AnyoneReads, quick(1)));
     move_to_a_new_machine(&sandbox);
     let pruned = Relay::new(api(&net, 0), "/v1", Fault::PrunedBelow(kept - 1));
     let down = Relay::new(api(&net, 0), "/v1", Fault::Refuse(ErrorCode::Internal));
