@@ -5,6 +5,7 @@
 //! also in a halt.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use jiff::tz::TimeZone;
@@ -43,6 +44,15 @@ impl Sight {
 pub struct Clock(Mutex<VecDeque<Sight>>);
 
 impl Clock {
+    /// Sees each block as soon as it is verified.
+    pub async fn watch(&self, light: &Light) -> Infallible {
+        let mut heights = light.heights();
+        loop {
+            self.offset_ms(light);
+            heights.changed().await.expect("the client lives");
+        }
+    }
+
     /// The later of the machine's present and the chain's.
     pub fn now(&self, light: &Light) -> ZonedDateTime {
         let time = Timestamp::from_millisecond(now_ms() as i64 - self.offset_ms(light).min(0));

@@ -155,6 +155,7 @@ impl Gateway {
         }
         tokio::select! {
             failed = server::run(listener, tls, routes::router(app.clone()), connections) => failed,
+            never = app.clock.watch(app.light()) => match never {},
             never = app.readiness.watch(&app) => match never {},
             never = app.readiness.watch_account(app.light(), account) => match never {},
             never = app.index_references() => match never {},
@@ -178,15 +179,6 @@ impl App {
             true => Ok(()),
             false => Err(Refusal::new(503, "indexing", "it is reading the account's statement")),
         }
-    }
-
-    /// Fails if the clock is too wrong for an order that has a date or a deadline.
-    async fn require_clock(&self) -> Answer<()> {
-        if self.clock.require_right(self.light()).is_err() {
-            // The newest block that it has seen may just be old.
-            Box::pin(self.present.height(self.light())).await;
-        }
-        self.clock.require_right(self.light())
     }
 
     /// Whoever has a later checkpoint than `subject` takes only a path to that one.

@@ -69,7 +69,7 @@ pub async fn sent(
         let message = keyturn_iso20022::Message::parse(&body.bytes).map_err(Refusal::malformed)?;
         let content = message.only_content().map_err(Refusal::malformed)?;
         let reader = app.reader_of(app.gateway.messaging.members.now(app.light()).await?).await?;
-        let request = Request::new(message.into(), Size::Short, app.arrival());
+        let request = Request::new(message.into(), Size::Short, app.arrival().await);
         let plan = app.plan(&request, &reader).await?;
         let (account, it) =
             (app.teller().account(), plan.iter().exactly_one().expect("it has one"));

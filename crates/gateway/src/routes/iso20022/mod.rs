@@ -22,7 +22,7 @@ use keyturn_client::Record;
 use keyturn_iso20022::{MAX_BYTES, Other, Proved, Reported, Submission, write_report};
 use keyturn_payments::period::now_ms;
 use keyturn_serve::extract::{Payload, typed};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use self::transfers::Request;
 use crate::post::{Reader, USUAL_TRANSFER};
@@ -33,6 +33,8 @@ use crate::{App, READ_TIMEOUT, members, paths};
 pub const XML: &str = "application/xml";
 /// How long after a deadline a request still waits for the chain to expire its hold.
 const EXPIRY_GRACE: Duration = Duration::from_secs(8);
+/// How long a message waits for a new block that may show the clock to be right.
+const BLOCK_PATIENCE: Duration = Duration::from_secs(5);
 /// How often a message is sealed, if the other bank changes its key meanwhile.
 const MOST_TRIES: usize = 3;
 
@@ -49,7 +51,7 @@ const SHORT_BYTES: usize = 8 << 10;
 ))]
 pub async fn transfer(State(app): State<Arc<App>>, body: Payload<MAX_BYTES>) -> Answer {
     let size = if body.bytes.len() <= SHORT_BYTES { Size::Short } else { Size::Long };
-    let ((submission, _room), came) = (app.parse(body, size).await?, app.arrival());
+    let ((submission, _room), came) = (app.parse(body, size).await?, app.arrival().await);
     let parsed = match submission {
         Submission::Transfers(it) => Parsed::Transfers(Request::new(it.into(), size, came.clone())),
         Submission::Other(it, objection) => Parsed::Other(it, objection),
@@ -78,7 +80,13 @@ pub async fn transfer(State(app): State<Arc<App>>, body: Payload<MAX_BYTES>) -> 
 }
 
 /// When a message has been read. All its dates and deadlines are judged by this time.
-type Arrival = (Instant, ZonedDateTime);
+#[derive(Clone)]
+struct Arrival {
+    at: Instant,
+    now: ZonedDateTime,
+    /// Whether the clock was right enough then for an order that has a date or a deadline.
+    verdict: Answer<()>,
+}
 
 enum Parsed {
     Transfers(Request),
@@ -135,8 +143,14 @@ fn proved(Record { id, height, outcome }: Record) -> Proved {
 }
 
 impl App {
-    fn arrival(&self) -> Arrival {
-        (Instant::now(), self.clock.now(self.light()))
+    async fn arrival(&self) -> Arrival {
+        let light = self.light();
+        if self.clock.require_right(light).is_err() {
+            // The newest block that it has seen may just be old.
+            _ = timeout(BLOCK_PATIENCE, Box::pin(self.present.height(light))).await;
+        }
+        let verdict = self.clock.require_right(light);
+        Arrival { at: Instant::now(), now: self.clock.now(light), verdict }
     }
 
     /// The message, and what it counts for toward the limits for as long as its transactions wait.
@@ -186,7 +200,7 @@ impl App {
         message: &Other,
         objection: Option<&Objection>,
         known: Answer<members::Known>,
-        (came, now): &Arrival,
+        came: &Arrival,
     ) -> Answer<String> {
         let known = known.map_err(stalled)?;
         if known.roll.summary.is_none() {
@@ -196,8 +210,10 @@ impl App {
         }
         let reader = &self.reader_of(known).await?;
         match message {
-            Other::Answers(answers) => self.end_transfers(answers, objection, reader, *came).await,
-            Other::Returns(returns) => self.make_returns(returns, objection, reader, now).await,
+            Other::Answers(answers) => {
+                self.end_transfers(answers, objection, reader, came.at).await
+            }
+            Other::Returns(returns) => self.make_returns(returns, objection, reader, came).await,
             Other::Enquiries(asked) => {
                 require_no(objection)?;
                 self.enquire(asked, reader).await

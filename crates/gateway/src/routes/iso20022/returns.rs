@@ -2,14 +2,13 @@
 
 use futures_util::future::{join_all, try_join_all};
 use itertools::Itertools;
-use jiff::ZonedDateTime;
 use keyturn_chain::{Height, Outcome, Pledge, Role};
 use keyturn_client::{Name, Payment, Record};
 use keyturn_iso20022::{Reach, Repayment, Reported, Return, secret_changes};
 use tokio::sync::OnceCell;
 
 use super::letters::final_status;
-use super::{Objection, require_no};
+use super::{Arrival, Objection, require_no};
 use crate::post::{Reader, pledge};
 use crate::refusal::{Answer, Refusal};
 use crate::{App, in_time};
@@ -47,7 +46,7 @@ impl App {
         returns: &[Return],
         objection: Option<&Objection>,
         reader: &Reader,
-        now: &ZonedDateTime,
+        Arrival { now, verdict, .. }: &Arrival,
     ) -> Answer<String> {
         let returning = &Returning { reader, secret_since: OnceCell::new() };
         let resolve = async |(at, it): (usize, &Return)| {
@@ -66,11 +65,9 @@ impl App {
             return Err(Refusal::malformed(format_args!("transaction {}: {cause}", at + 1)));
         }
         in_time(self.look_up_attempts(&mut courses, returning)).await?;
-        if courses.iter().any(|it| it.outcome.is_none()) {
-            self.require_clock().await?;
-        }
         let mut sends = Vec::new();
         for course in courses.iter_mut().filter(|it| it.outcome.is_none()) {
+            verdict.clone()?;
             let own = course.repayment.objection.clone().map(|it| it.in_transaction(course.at));
             require_no(objection.or(own.as_ref()))?;
             let payment = self.next_attempt(course, reader)?;

@@ -79,7 +79,7 @@ impl App {
                 (past.ok().flatten().ok_or(refusal)?, None)
             }
         };
-        let (marked, until) = (self.marked(&ended).await?, self.patience_from(request.came.0));
+        let (marked, until) = (self.marked(&ended).await?, self.patience_from(request.came.at));
         let receipts = &Semaphore::new(RECEIPTS_AT_ONCE);
         let statuses =
             ended.0.into_iter().zip(ended.1.iter().copied()).zip(marked).map(
@@ -97,7 +97,7 @@ impl App {
         reader: &Reader,
     ) -> Answer<Vec<Instruction>> {
         let (reader, message, now) =
-            (reader.clone(), request.message.clone(), request.came.1.clone());
+            (reader.clone(), request.message.clone(), request.came.now.clone());
         let (account, first_version) = (self.teller().account(), self.light().genesis().version);
         let (answer_within, turn) =
             (self.gateway.messaging.answer_within, self.turn(request.size).await);
@@ -127,7 +127,7 @@ impl App {
             return Err(Refusal::busy("credit transfers to one bank"));
         }
         let window = plan.iter().any(|it| it.delivery.is_some()).then(|| self.post.feed.watch());
-        let known = self.known_outcomes(&plan, reader).await?;
+        let known = self.known_outcomes(&plan, reader, &request.came).await?;
         let outcomes = timeout(COMMIT_TIMEOUT + GRACE, self.outcomes(&mut plan, known)).await;
         Ok(((plan, outcomes.map_err(|_| Refusal::undecided())??), window))
     }
@@ -155,9 +155,10 @@ impl App {
         &self,
         plan: &[Instruction],
         reader: &Reader,
+        came: &Arrival,
     ) -> Answer<Vec<Option<Known>>> {
         let objection = plan[0].objection.clone().map(Refusal::malformed);
-        let objection = objection.or(self.require_clock().await.err());
+        let objection = objection.or(came.verdict.clone().err());
         // A resend need not sign the cancellations again that have had their outcome.
         let cancels_many =
             plan.iter().filter(|it| it.action == Action::Cancel).count() > FIRST_WAVE;

@@ -37,3 +37,32 @@ fn a_gateway_that_is_far_off_sends_nothing_and_is_not_ready_but_answers_a_resend
     }
     assert_eq!(town.paid(), 4 * 1250);
 }
+
+/// However the steps fall, a transaction that is due tomorrow is never sent.
+#[test]
+fn a_request_is_judged_by_the_clock_that_was_checked() {
+    let town = Town::new();
+    let (mut command, clock) = (
+        town.sandbox.keyturn("gateway --from net/bank0 --answer-within 1"),
+        town.sandbox.path("clock"),
+    );
+    std::fs::write(&clock, "+2d\n").unwrap();
+    shift_clock(&mut command, "");
+    command.env_remove("FAKETIME").env("FAKETIME_TIMESTAMP_FILE", &clock);
+    command.env("FAKETIME_CACHE_DURATION", "1");
+    let gateway = Gateway::run(&town.sandbox, command, free_ports(1).unwrap());
+    let in_a_day = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 26 * 3_600_000;
+    let due = format!("{}Z</IntrBkSttlmDt>", &keyturn_chain::format_time(in_a_day)[..10]);
+    let message = transfer(1).replace("2025-01-04</IntrBkSttlmDt>", &due);
+    town.net.pause(&[0]).unwrap();
+    let (status, answer) = std::thread::scope(|scope| {
+        let sent = scope.spawn(|| post(&gateway, &message));
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        std::fs::write(town.sandbox.path("right"), "+0\n").unwrap();
+        std::fs::rename(town.sandbox.path("right"), &clock).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(1500));
+        town.net.resume(&[0]).unwrap();
+        sent.join().unwrap()
+    });
+    assert!(status >= 503 || texts(&answer, &["TxSts", "Cd"]) == "RJCT DT01", "{answer}");
+}
