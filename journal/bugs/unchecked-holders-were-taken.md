@@ -15,6 +15,8 @@ A holder that stays needs neither, so a thief can always be removed. Where the s
 | Have a node say whether keys were replaced | It would leak that of any account whose file one has, and nodes of release 0.5.0 lack it |
 | Ask the holder's own pass for every holder | A refusal is the same for "no account" and for "other keys" |
 
+My first form asked before the opener had left its pass, so a closed network opened no joint account with no `--as`. A second tester found that.
+
 **What remains.** `--never-held` is the drafter's word. The statement does not show the holders that a genesis gave a joint account, so those can come back.
 
 **Tests.** `test_a_holder_with_a_hidden_account_joins_only_with_its_own_proof` and `test_keys_that_held_an_account_in_pruned_blocks_do_not_get_it_back`.

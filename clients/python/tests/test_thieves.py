@@ -45,6 +45,7 @@ def test_a_holder_with_a_hidden_account_joins_only_with_its_own_proof(network, b
     assert [drafts("eve", eve), drafts("fay")] == [(True, True)] * 2
     with network.client() as client, pytest.raises(KeyFileError, match="replaced"):
         client.open(bank, boards["dee"].directory, 5, "OPEN")
+    network.run("account", "open", boards["fay"].directory, "--from", bank.directory, "--amount=5")
 
 
 def test_a_claim_waits_while_it_would_set_a_thiefs_hold_free(network, bank, tmp_path):

@@ -162,6 +162,8 @@ impl Open {
         let (id, kind, keys) = (file.id, file.kind(), file.keys);
         let replaced = AccountFile::read_for_new_use(&self.account).err();
         if keys.sole().is_none() || replaced.is_some() {
+            // A closed network answers only with the opener's pass.
+            self.from.id(&self.source.roots)?;
             self.source.run("the holders' accounts", async |light| match replaced {
                 // The opening may be a repeat.
                 Some(_) if light.account(id).await.is_ok() => Ok(()),
