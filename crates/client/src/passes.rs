@@ -187,7 +187,12 @@ impl Passes {
     /// Speaks for `holder` alone, and for the joint accounts that it holds. From now on [`Self::add`] does
     /// nothing.
     pub fn only(&self, holder: Passholder) {
-        *self.0.all.write() = vec![holder];
+        self.only_these(vec![holder]);
+    }
+
+    /// As [`Self::only`], for several. The first speaks for joint accounts.
+    pub fn only_these(&self, holders: Vec<Passholder>) {
+        *self.0.all.write() = holders;
         self.0.is_fixed.store(true, Relaxed);
     }
 

@@ -8,7 +8,7 @@ use keyturn_node::Home;
 use keyturn_signer::store_of_home;
 
 use crate::commands::account::prepared::Prepared;
-use crate::failure::{BAD_INPUT, Result, failure};
+use crate::failure::{BAD_INPUT, Result, USAGE, failure};
 use crate::operator::grants;
 use crate::output::progress;
 use crate::party::Party;
@@ -17,20 +17,23 @@ use crate::source::Roots;
 #[derive(Debug, clap::Args)]
 pub struct As {
     /// In a closed network, whose pass to use: a wallet, a reader's directory, a validator's home, or a
-    /// file from `pass new` [default: the wallet that the command acts for or asks about]
+    /// file from `pass new`. Repeat it to add a new holder's own [default: the wallet that the command acts for or asks about]
     #[arg(long = "as", id = "as", value_name = "WHO")]
-    who: Option<Party>,
+    who: Vec<Party>,
 }
 
 impl As {
     pub fn holder(&self, roots: &Roots) -> Result<Option<Passholder>> {
-        self.who.as_ref().map(|who| named(who, roots)).transpose()
+        match &self.who[..] {
+            [_, _, ..] => Err(failure(USAGE, "this command takes only one --as")),
+            who => who.first().map(|who| named(who, roots)).transpose(),
+        }
     }
 
     /// As [`Self::holder`], for a pass in a file. Only a change of keys ends that, so no prepared keys
     /// sign it, and a validator's sign together.
     pub fn holder_for_a_file(&self, roots: &Roots) -> Result<Option<Passholder>> {
-        let Some(who @ Party::Path(wallet)) = &self.who else { return self.holder(roots) };
+        let [who @ Party::Path(wallet)] = &self.who[..] else { return self.holder(roots) };
         let home = Home::new(wallet);
         if Purpose::Home.is_of(wallet) && home.config().is_ok_and(|it| it.reader.is_none()) {
             let signers = home.lending_signers(&store_of_home(wallet)?.keyring()?)?;
@@ -48,10 +51,11 @@ impl As {
         Ok(Some(Passholder::with_keys(Some(who.id_alone(roots)?), move || Ok(keyring.clone()))))
     }
 
-    /// The one that is named, or else those that the command's parties have left in `roots`.
+    /// Those that are named, or else those that the command's parties have left in `roots`.
     pub fn passes(&self, roots: &Roots) -> Result<Passes> {
-        if let Some(holder) = self.holder(roots)? {
-            roots.passes.only(holder);
+        let holders = self.who.iter().map(|who| named(who, roots)).collect::<Result<Vec<_>>>()?;
+        if !holders.is_empty() {
+            roots.passes.only_these(holders);
         }
         Ok(roots.passes.clone())
     }
