@@ -14,4 +14,5 @@ def test_the_page_names_exactly_the_tests_that_are_expected_to_fail():
     sources += REPOSITORY.glob("check/tests/*.py")
     pattern = re.compile(r"\b(?:fn |def test_)known_limit_(\w+)\(")
     defined = {name for source in sources for name in pattern.findall(source.read_text())}
+    defined |= {it.stem for it in REPOSITORY.glob("tests/scenarios/*/*-*.py")}
     assert defined == NAMED
