@@ -1,5 +1,6 @@
 """What a signer must know of a draft's payments before it signs them."""
 
+import logging
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
@@ -9,6 +10,7 @@ from .columns import with_columns
 from .errors import AlteredDraft, Invalid, Unchecked, Voided, require
 from .live import require_live
 from .proofs import ByCertificate
+from .references import right_spelling
 from .verifier import Verifier
 from .wallet import Wallet
 
@@ -16,6 +18,8 @@ if TYPE_CHECKING:
     from .drafts import Draft
 
 _REMEDY = "Sign it with Client.sign_draft, which asks the chain"
+
+_log = logging.getLogger("keyturn")
 
 
 @dataclass(frozen=True)
@@ -26,7 +30,14 @@ class Approval:
 def approve_offline(draft: "Draft", verifier: Verifier, wallet: Wallet) -> Approval:
     """Goes by what the draft proves of itself, and by what the wallet holds."""
     if draft.payments and not draft.cancels:
+        for line in draft.payments:
+            if (right := right_spelling(line.reference)) is not None:
+                raise Unchecked(f"{line.name} may have been made as {right}. Draft it anew as that")
         _require_unused_before_the_log(draft, verifier, wallet)
+        if any(it.details.created_ms is not None for it in draft.payments):
+            _log.warning(
+                "only nodes can tell whether it has paid with another `created`. %s", _REMEDY
+            )
     return Approval()
 
 

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 from math import ceil
-from typing import Literal, TypeGuard
+from typing import Literal
 
 from .accounts import Entry, Role
 from .assets import Asset
@@ -138,12 +138,7 @@ class ClearingCalls(ABC):
     def _reserve(
         self, wallet: Wallet, action: Hold, reference: Name, details: Details = NO_DETAILS
     ) -> VerifiedReceipt:
-        try:
-            held = self._first_outcome(wallet, action, reference, 0, details)
-        except Conflict as conflict:
-            if not self._is_same_hold(conflict.first, action, details):
-                raise self._as_it_stands(conflict) from None
-            held = conflict.first.as_earlier()
+        held = self._once(wallet, action, reference, 0, details)
         if held.earlier and held.hold:
             now = self.hold_state(held.order.id)
             if now.end and not now.end.settled:
@@ -191,16 +186,6 @@ class ClearingCalls(ABC):
     ) -> VerifiedReceipt:
         with self._present_conflicts():
             return self._first_outcome(wallet, action, reference, since, details)
-
-    def _is_same_hold(
-        self, first: VerifiedReceipt | LogEntry, hold: Hold, details: Details
-    ) -> TypeGuard[VerifiedReceipt]:
-        """After a change of the block time, the same seconds are another count of blocks."""
-        return (
-            isinstance(first, VerifiedReceipt)
-            and isinstance(made := first.order.action, Hold)
-            and first.order.does(replace(hold, blocks=made.blocks), details)
-        )
 
     def _blocks(self, sender: bytes, seconds: int) -> int:
         require(type(seconds) is int and seconds > 0, "a hold lasts a whole number of seconds")

@@ -63,7 +63,7 @@ class ClearingDrafts(ClearingCalls):
         *,
         seconds: int,
     ) -> Draft:
-        hold = Hold(receiver, amount, self._blocks(account_of(sender), seconds), None)
+        hold = Hold(receiver, amount, self._blocks(self._queries.speak_for(sender), seconds), None)
         return self._draft(sender, hold, reference, Details.of(memo, created))
 
     def draft_accept_hold(self, receiver: Sender, hold: bytes) -> Draft:
@@ -73,7 +73,7 @@ class ClearingDrafts(ClearingCalls):
         return self._draft_end(receiver, hold, Decline)
 
     def _draft_end(self, receiver: Sender, hold: bytes, kind: type[Accept | Decline]) -> Draft:
-        state, new = self.hold_state(hold), self.new_reference(receiver)
+        new, state = self.new_reference(receiver), self.hold_state(hold)
         require(state.pledge.receiver == account_of(receiver), "the hold is for another account")
         require(state.end is None, f"the hold is {state.state} already")
         details = Details.of(created=datetime.now(UTC) if new.drawn_after.dated else None)

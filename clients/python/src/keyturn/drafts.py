@@ -252,7 +252,7 @@ class Draft:
         """The draft with all the signatures that the wallet can give by now.
 
         It asks no node, and raises `Unchecked` unless it can tell that no payment would be
-        repeated. It needs its drafter's `checkpoint`, if that had one. `again` has no effect.
+        repeated with the same `created`. Only `Client.sign_draft` finds one with another. It needs its drafter's `checkpoint`, if that had one. `again` has no effect.
         """
         return self._sign(
             wallet, genesis, partial(approve_offline, self, Verifier(genesis, checkpoint), wallet)

@@ -60,7 +60,8 @@ class Intent:
 
     @classmethod
     def behind(cls, order: Order) -> Self:
-        return cls(order.action, [order.reference], order.details)
+        is_drafted = isinstance(order.action, Cancel)
+        return cls(order.action, [order.reference], order.details, is_drafted=is_drafted)
 
     @property
     def reference(self) -> bytes:
@@ -106,6 +107,8 @@ def require_fit(account: Account, intents: Sequence[Intent]) -> None:
             intent.action, Rekey | Claim | Issue | Redeem | Suspend
         ):
             problem = "a dated account's payment needs `created`, and the same one on every try"
+            if isinstance(intent.action, Cancel):
+                problem += ". Withdraw an order that has none with `draft_cancel`"
             is_bound = isinstance(intent.action, Hold) and intent.action.terms is not None
             is_lasting = is_bound or is_of_terms or intent.is_drafted
             require(is_lasting or intent.details.created_ms is not None, problem)

@@ -15,7 +15,7 @@ from typing import TypeVar
 from . import forks
 from .bodies import Body
 from .checked_map import CheckedMap
-from .clearing import Hold
+from .clearing import Accept, Decline, Hold
 from .details import Details
 from .errors import NodeError, Reused, unless_refused
 from .intents import Intent
@@ -24,7 +24,7 @@ from .marks import place_to_go_on
 from .queries import Queries
 from .reader import Account, Reader
 from .references import OF_TERMS
-from .transfers import Outcome, Pay, Reason, Unpaid
+from .transfers import Outcome, Pay, Unpaid
 
 T = TypeVar("T")
 
@@ -35,7 +35,7 @@ _sqlite = forks.Gate("SQLite")
 class UsedNames:
     """An index of verified statements. Threads and processes may share its file.
 
-    It has each order's reference with its `created`, and a reference alone once that has paid.
+    It has each order's reference with its `created`, and that reference alone.
     """
 
     def __init__(self, file: Path | None, allows_pruned: bool) -> None:
@@ -47,8 +47,8 @@ class UsedNames:
         self._memory: sqlite3.Connection | None = None
 
     def require_unused(self, queries: Queries, account: Account, intents: Sequence[Intent]) -> None:
-        """Raises if one's reference has paid with another `created`, or if nothing shows that."""
-        if not (checked := [it for it in intents if _can_be_paid_again(it)]):
+        """Raises if one's reference is used with another `created`, or if nothing shows that."""
+        if not (checked := [it for it in intents if _can_be_redated(it)]):
             return
 
         def require(db: CheckedMap) -> None:
@@ -63,7 +63,7 @@ class UsedNames:
     def used_among(
         self, queries: Queries, account: Account, names: Sequence[tuple[bytes, int | None]]
     ) -> list[bytes]:
-        """Those references that have paid, or have had any outcome with their `created`."""
+        """Those references that are used. Release 0.5.0 noted a rejected one only with its `created`."""
         used = list[bytes]()
 
         def find(db: CheckedMap) -> None:
@@ -176,7 +176,8 @@ class UsedNames:
                 for reference, details, outcome in uses:
                     name, created = account.id + reference, _key(details.created_ms)
                     db.put(name + created, b"")
-                    if outcome.reason is None or _is_claim(details, outcome):
+                    # An error names the time of the order that has paid, if any has.
+                    if outcome.reason is None or db.get(name) is None:
                         db.put(name, created)
                 db.put(account.id, after[0].to_bytes(8) + (after[1] or b""))
 
@@ -250,16 +251,15 @@ def _key(created_ms: int | None) -> bytes:
     return b"-" if created_ms is None else b"%d" % created_ms
 
 
-def _is_claim(details: Details, outcome: Outcome) -> bool:
-    """A gateway takes the short spelling of a pacs.008 transaction so, and pays under the long one."""
-    is_marked = details.created_ms is None and details.memo.startswith(b"pacs.008")
-    return is_marked and outcome.reason is Reason.ZERO_AMOUNT
-
-
-def _can_be_paid_again(intent: Intent) -> bool:
+def _can_be_redated(intent: Intent) -> bool:
+    """Whether the chain would take a retry with another `created` for a new order, where that matters."""
     action = intent.action
+    # A hold ends once. A drafted cancellation has the time of its draft, which may be that very retry.
+    if isinstance(action, Accept | Decline) or intent.is_drafted:
+        return False
     pays = isinstance(action, Pay) or (isinstance(action, Hold) and action.terms is None)
-    return pays and not intent.reference.startswith(OF_TERMS)
+    is_timed = intent.details.created_ms is not None
+    return (pays or is_timed) and not intent.reference.startswith(OF_TERMS)
 
 
 def _may_have_ordered(queries: Queries, account: Account, first: int, last: int = 2**64) -> bool:

@@ -194,7 +194,8 @@ class _Run:
     def _sign(self, account: Account, intents: Sequence[Intent]) -> list[Transfer]:
         # Calls with other slots sign other orders, so each can tell whose has settled.
         window = self._genesis.window_blocks
-        latest = account.height + window
+        # It must not outlive the chain's hold on an order that the search has missed.
+        latest = self._search.checked_through(account) + window
         last_valid = latest - (latest - self._slot) % _slots(window)
         orders = [intent.order(account.id, last_valid) for intent in intents]
         action = intents[0].action

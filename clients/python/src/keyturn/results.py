@@ -171,7 +171,7 @@ class Judge:
                     )
                     raise UsedUnseen(error.code, f"{problem}: {error.args[1]}") from None
                 return Conflict(entry)
-            return Conflict(first)
+            return first if first.order.is_same_payment(order) else Conflict(first)
         if entry.height not in self._headers:
             self._headers[entry.height] = reader.header(entry.height, known=True)
             reader.node.note_progress()

@@ -240,13 +240,25 @@ class Search:
             with suppress(NodeError, Timeout):
                 self._names.catch_up(queries, queries.ask(lambda it: it.account(account.id)))
 
+    def checked_through(self, account: Account) -> int:
+        """After `sort`, a height up to which no order had a payment's reference with another `created`."""
+        unused = self._unused_through(account) if account.dated else None
+        return account.height if unused is None else unused
+
+    def _unused_through(self, account: Account) -> int | None:
+        """That height, if a new reference needs no index to show it."""
+        if (drawn := self._drawn_after) is None:
+            return None
+        if account.entries_hash == drawn.entries_hash:
+            return account.height
+        # The chain still refuses a reference that was drawn so lately.
+        is_new = account.height < drawn.height + self._queries.trust.genesis.window_blocks // 4
+        return drawn.height if is_new else None
+
     def _refuse_redated(self, account: Account, intents: Sequence[Intent]) -> dict[bytes, Result]:
         """Where that check cannot run, it gives the results of a list that has had them all."""
-        if (drawn := self._drawn_after) is not None:
-            # The chain still refuses a reference that was drawn so lately.
-            is_new = account.height < drawn.height + self._queries.trust.genesis.window_blocks // 4
-            if is_new or account.entries_hash == drawn.entries_hash:
-                return {}
+        if self._unused_through(account) is not None:
+            return {}
         try:
             self._names.require_unused(self._queries, account, intents)
         except NodeError as error:

@@ -1,5 +1,6 @@
 """Sends signed transfers until a node proves each one's outcome."""
 
+import time
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import partial
 from math import inf
@@ -41,6 +42,7 @@ class Sending:
         self.sent: dict[bytes, int] = {}
         """By reference, the last valid height of each that may have reached a node."""
         self.sent_ids: set[bytes] = set()
+        self._ends = time.monotonic() + life_of_check(queries, sender, transfers)
 
     def run(self, deadline: Deadline, give_up_on: Collection[str] = ()) -> None:
         """Sends all at once. If no node answers in time, the link may be too thin for that."""
@@ -79,6 +81,8 @@ class Sending:
         return [it for it in request if any(m.reference not in self.results for m in it[0])]
 
     def _send_if_open(self, place: Place, request: _Request, reader: Reader) -> None:
+        if time.monotonic() >= self._ends:
+            raise NodeError("stale", "the check of its references is too old to send it")
         place.require_room(reader.node)
         try:
             self._send(request, reader)
@@ -117,6 +121,16 @@ class Sending:
                 refusals.insert(0, error)
         if refusals:
             raise refusals[0]
+
+
+def life_of_check(queries: Queries, sender: Account, transfers: Sequence[Transfer]) -> float:
+    """For how many seconds they may be sent, after a check of their references in that state.
+
+    A long dated order outlives the chain's hold on a rival that comes after the check.
+    """
+    window = queries.trust.genesis.window_blocks
+    is_long = any(it.order.last_valid > sender.height + window for it in transfers)
+    return window * queries.trust.block_s / 2 if is_long and sender.dated else inf
 
 
 def require_no_repeat(

@@ -19,7 +19,7 @@ from .receivers import require_covered
 from .replaced import check_new_power
 from .results import Conflict, Judge, Result
 from .searching import Search
-from .sending import require_no_repeat
+from .sending import life_of_check, require_no_repeat
 from .tally import Tally
 from .transfers import Order, Transfer, first_valid
 
@@ -121,11 +121,14 @@ class Submission:
             if not self._tally.has_sent:
                 self._foresee(account)
             unsent = self._unsent(account)
+            check_ends = time.monotonic() + life_of_check(self._queries, account, unsent)
             try:
                 self._tally.send(self._search, account, unsent, deadline, _UNSETTLING)
                 refusal = None
             except NodeError as error:
-                refusal, count = error, len(self._results)
+                # The next round checks the references anew, and sends them on.
+                is_outdated = time.monotonic() >= check_ends
+                refusal, count = None if is_outdated else error, len(self._results)
 
     def _foresee(self, account: Account) -> None:
         def check(due: Sequence[Intent]) -> None:

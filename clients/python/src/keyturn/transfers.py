@@ -302,7 +302,12 @@ class Order:
         return is_rival and self.does(other.action, other.details)
 
     def does(self, action: Action, details: Details) -> bool:
-        """Whether it is that payment, under whatever reference."""
+        """Whether it is that payment, under whatever reference.
+
+        A hold may have another count of blocks, which its seconds give by the block time of that day.
+        """
+        if isinstance(action, Hold) and isinstance(self.action, Hold):
+            action = replace(action, blocks=self.action.blocks)
         return self.details == details and _bare(self.action) == _bare(action)
 
     def sign(self, signer: Signer | JointSigner, network: bytes) -> "Transfer":

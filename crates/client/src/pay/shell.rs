@@ -9,7 +9,6 @@ use futures_util::{FutureExt, StreamExt};
 use keyturn_api::ErrorCode;
 use keyturn_chain::{Checkpoint, Height, Order, Transfer};
 use keyturn_crypto::ProtocolVersion;
-use parking_lot::Mutex;
 use tokio::sync::{Mutex as Turn, OnceCell};
 use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -38,8 +37,8 @@ pub(super) struct Keys {
 pub(super) struct Outlet<'a> {
     pub client: &'a Client,
     pub keys: &'a Keys,
-    /// The transfers of [`Goal::Submit`], until each is sent.
-    pub given: Mutex<Vec<Option<Transfer>>>,
+    /// The transfers of [`Goal::Submit`].
+    pub given: Vec<Transfer>,
 }
 
 /// The keys that have signed an attempt, and whether others have replaced them since.
@@ -192,7 +191,7 @@ impl Outlet<'_> {
         let signed = async {
             let orders = match attempt.signing {
                 Signing::Given(number) => {
-                    return Ok((Vec::from_iter(self.given.lock()[number].take()), None));
+                    return Ok((vec![self.given[number].clone()], None));
                 }
                 Signing::Atomic { last_valid } => Vec::from_iter(Payment::atomic_order(
                     &Vec::from_iter(payments()),

@@ -51,8 +51,7 @@ impl Client {
         let setup = light.setup(Goal::Submit { orders, is_new }, 0, began.max(sender.height));
         let mut run = Run::new(setup, sender.clone(), payments, None);
         let asking = Asking { light, sender, payments, search, source: Source::Signed };
-        let given = Vec::from_iter(transfers.into_iter().map(Some)).into();
-        let outlet = Outlet { client: self, keys: &Keys::new(None, None), given };
+        let outlet = Outlet { client: self, keys: &Keys::new(None, None), given: transfers };
         outlet.drive((&mut run, &asking), on_result, drop).await?;
         let mut results = run.into_results();
         for (paid, record) in results.iter_mut().zip(settled.unwrap_or_default()) {

@@ -22,6 +22,8 @@ enum Ground {
     Chain(u64),
     /// It repeats no payment that the chain would make again.
     History,
+    /// The chain forgets a dated reference, so only nodes can tell whether it has paid with another time.
+    Dated,
     NoPayments,
 }
 
@@ -35,7 +37,7 @@ pub struct Check<'a> {
 
 impl Cleared {
     pub fn is_proved(self) -> bool {
-        !matches!(self.0, Ground::NoPayments)
+        matches!(self.0, Ground::Chain(_) | Ground::History)
     }
 
     pub fn seconds_left(self) -> Option<u64> {
@@ -52,7 +54,7 @@ impl Check<'_> {
         let height = self.require_live(light).await?;
         let (frozen, mut is_unpaid) = (light.frozen_record(document.sender).await?, true);
         document.check_new_holders(light).await?;
-        if document.is_fresh(payroll, frozen) {
+        if document.is_fresh(payroll, frozen) && !self.is_dated() {
             // A draft stays live once it is paid.
             is_unpaid = false;
         } else if self.pays() {
@@ -79,7 +81,19 @@ impl Check<'_> {
         if !self.pays() {
             return Ok(Cleared(Ground::NoPayments));
         }
-        self.search_before_log(trust).map(|()| Cleared(Ground::History))
+        let misspelt = |row: &Row| Some((row.line, row.reference.right_spelling()?));
+        if let Some((line, right)) = self.payroll.rows.iter().find_map(misspelt) {
+            return Err(Error::Unchecked(format!(
+                "the payment on line {line} may have been made as {right}, which only nodes can tell. \
+                 Draft it anew under that spelling"
+            )));
+        }
+        self.search_before_log(trust)?;
+        Ok(Cleared(if self.is_dated() { Ground::Dated } else { Ground::History }))
+    }
+
+    fn is_dated(&self) -> bool {
+        self.payroll.payments.iter().any(|it| it.details.created.is_some())
     }
 
     fn require_todays_form(&self) -> Result<()> {

@@ -64,7 +64,7 @@ pub(super) struct Sending {
     claims: usize,
     /// By place, the claims that have ended and are not weighed yet.
     ended_claims: BTreeMap<usize, (Reference, Ending)>,
-    /// How many of the signed orders it has dealt with.
+    /// How many of the signed orders it has dealt with. It goes back to one that was given up.
     given: usize,
     /// Whether the checks have been made again since its last attempt.
     pub is_rechecked: bool,
@@ -95,7 +95,7 @@ impl Run<'_> {
         }
         let attempt = match &self.setup.goal {
             Goal::LookUp { .. } => None,
-            Goal::Submit { .. } => self.next_given(),
+            Goal::Submit { .. } => self.next_given(view),
             Goal::Whole if !self.is_quiet() || self.is_sending() => None,
             Goal::Whole if self.open < self.states.len() => self.part_the_whole(),
             _ => self.next_signed(view),
@@ -200,14 +200,24 @@ impl Run<'_> {
 
     /// The next signed order that may be sent. Its bytes are out, so a payment is called expired or void only on
     /// a proof (journal/bugs/live-draft-called-void.md).
-    fn next_given(&mut self) -> Option<Attempt> {
+    fn next_given(&mut self, view: &View) -> Option<Attempt> {
         self.sending.has_begun = true;
         loop {
             let Goal::Submit { orders, .. } = &self.setup.goal else { return None };
             let (number, order) = (self.sending.given, orders.get(self.sending.given)?.clone());
+            let checked = self.check_of(&order);
+            if let Some(checked) = checked {
+                let is_old = view.height.since(checked) > self.setup.window / 4;
+                if is_old && !self.sending.is_rechecked {
+                    self.recheck_cleared();
+                }
+                if order.places.clone().any(|place| self.is_being_checked(place)) {
+                    return None;
+                }
+            }
             self.sending.given += 1;
             let (last_valid, would_repeat) = (order.last_valid, self.would_repeat(&order));
-            let mut members = Vec::new();
+            let (mut members, mut is_due) = (Vec::new(), false);
             for place in order.places.clone() {
                 let (member, absence) =
                     (Member { place, claim: None }, self.absence(place, Coverage::Lives));
@@ -222,16 +232,45 @@ impl Run<'_> {
                     _ if last_valid <= self.setup.began => {
                         self.doubt(place, Doubt::Lapsed { last_valid, was_sent: false });
                     }
-                    _ => self.note_sending(member, last_valid),
+                    _ => {
+                        is_due = true;
+                        self.note_sending(member, last_valid);
+                    }
                 }
                 members.push(member);
             }
-            if order.places.clone().any(|place| matches!(self.states[place], State::Sent { .. })) {
-                return Some(Attempt {
-                    members,
-                    signing: Signing::Given(number),
-                    give_up_ms: None,
-                });
+            if is_due {
+                // No node may get it once the chain can have let go of an order that the check has missed.
+                let window = self.setup.window;
+                let blocks = |it: Height| (it + window / 2).since(view.height) + window / 4;
+                let give_up_ms = checked.map(|it| view.now_ms + blocks(it) * view.block_ms);
+                return Some(Attempt { members, signing: Signing::Given(number), give_up_ms });
+            }
+        }
+    }
+
+    /// The height through which the references of `order` were checked, if it is dated and its unsent members
+    /// could outlive that check (journal/bugs/waiting-dated-draft-paid-twice.md).
+    fn check_of(&self, order: &SignedOrder) -> Option<Height> {
+        let is_open = |&place: &usize| {
+            let is_unsent =
+                matches!(self.states[place], State::Cleared) || self.is_being_checked(place);
+            is_unsent && self.is_dated() && self.can_be_redated(place)
+        };
+        let checked =
+            order.places.clone().filter(is_open).map(|it| self.marks[it].checked).min()?;
+        (order.last_valid > checked + (self.setup.window - self.setup.window / 4))
+            .then_some(checked)
+    }
+
+    fn is_being_checked(&self, place: usize) -> bool {
+        matches!(self.states[place], State::Waiting(_) | State::Seen(_) | State::Doubted(_))
+    }
+
+    fn recheck_cleared(&mut self) {
+        for place in 0..self.states.len() {
+            if matches!(self.states[place], State::Cleared) {
+                self.set(place, State::Waiting(Wait::Sender));
             }
         }
     }
@@ -351,6 +390,12 @@ impl Run<'_> {
                 self.set(place, State::Waiting(Wait::Room));
             }
             Ending::Refused(cause) if !self.is_outdated(&cause) => self.refuse_sent(place, cause),
+            Ending::Lapsed if is_given && self.is_dated() && self.can_be_redated(place) => {
+                let Goal::Submit { orders, .. } = &self.setup.goal else { panic!("it is given") };
+                let number = orders.partition_point(|it| it.places.end <= place);
+                self.sending.given = self.sending.given.min(number);
+                self.lapse(place);
+            }
             _ if is_given => self.doubt(place, Doubt::Lapsed { last_valid, was_sent: true }),
             Ending::Refused(_) | Ending::Lapsed => self.lapse(place),
         }

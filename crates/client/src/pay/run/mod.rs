@@ -313,7 +313,7 @@ impl<'a> Run<'a> {
                 self.is_below_floor(place).then(|| State::Doubted(Doubt::BelowFloor.into()))
             }
             _ if name.is_drawn() || matches!(goal, Goal::Submit { is_new: true, .. }) => None,
-            Check::Reuse => waits(Wait::Reuse, self.is_dated() && can_be_paid_again(payment)),
+            Check::Reuse => waits(Wait::Reuse, self.is_dated() && self.can_be_redated(place)),
             _ if marks.has_passed => None,
             Check::Names => waits(Wait::Names, !marks.is_looked_up && self.names(place).has_rare()),
             Check::Earlier => waits(Wait::Earlier, self.sender.account.sent().count > 0),
@@ -398,6 +398,22 @@ impl<'a> Run<'a> {
         self.payments[place].details.created.is_some_and(|it| self.sender.is_below_floor(it))
     }
 
+    /// Whether the chain would take a retry with another `created` for a new order, where that matters.
+    fn can_be_redated(&self, place: usize) -> bool {
+        let payment = &self.payments[place];
+        let is_timed = payment.details.created.is_some();
+        let matters = match &payment.action {
+            Action::Message(message) => message.purpose.amount().is_some(),
+            Action::Pay { .. } | Action::Hold { terms: None, .. } => true,
+            // A drafted one has the time of the order that it withdraws, which may be that very retry.
+            Action::Cancel => is_timed && !self.is_signed(),
+            // A hold ends only once.
+            Action::Accept(_) | Action::Decline(_) => false,
+            _ => is_timed,
+        };
+        matters && !is_of_terms(payment.reference())
+    }
+
     fn is_logged(&self, height: Height) -> bool {
         self.sender.log_since <= height
     }
@@ -457,12 +473,4 @@ impl<'a> Run<'a> {
         };
         (0..self.states.len()).map(fate).collect()
     }
-}
-
-fn can_be_paid_again(payment: &Payment) -> bool {
-    let pays = match &payment.action {
-        Action::Message(message) => message.purpose.amount().is_some(),
-        action => matches!(action, Action::Pay { .. } | Action::Hold { terms: None, .. }),
-    };
-    pays && !is_of_terms(payment.reference())
 }

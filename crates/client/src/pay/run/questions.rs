@@ -5,7 +5,7 @@ use keyturn_chain::{Height, Order, Reference};
 use keyturn_crypto::ProtocolVersion;
 
 use super::judging::Evidence;
-use super::{Check, Doubt, Goal, Run, Seen, State, View, WAITS, Wait, can_be_paid_again};
+use super::{Check, Doubt, Goal, Run, Seen, State, View, WAITS, Wait};
 use crate::fate::{Findings, Proof, Sought};
 use crate::log::Sender;
 use crate::past::{UsedSpellings, Wanted};
@@ -42,8 +42,8 @@ pub(in crate::pay) enum Question {
         proof: Proof,
         is_new: Option<bool>,
     },
-    /// For each reference and `created` in a dated account: whether an order under that reference has taken
-    /// effect, and whether the one with that `created` has an outcome. Unless it `is_present`, it may miss the
+    /// For each reference and `created` in a dated account: whether an order under that reference has had an
+    /// outcome, and whether the one with that `created` has an outcome. Unless it `is_present`, it may miss the
     /// last quarter of a window, in which the chain itself refuses the reference.
     Uses {
         names: Vec<(Reference, Option<u64>)>,
@@ -366,7 +366,7 @@ impl Run<'_> {
         let is_below_floor = self.is_below_floor(place);
         // The proof must reach the state whose floor it is, or the payment could lie between the two.
         if is_below_floor && through >= Some(self.sender.height) {
-            return match can_be_paid_again(&self.payments[place]) {
+            return match self.can_be_redated(place) {
                 true => self.set(place, State::Waiting(Wait::LastUse)),
                 false => self.refuse(place, Error::TooOld),
             };

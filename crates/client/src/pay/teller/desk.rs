@@ -98,7 +98,7 @@ impl Desk {
     }
 
     fn outlet(&self) -> Outlet<'_> {
-        Outlet { client: &self.client, keys: &self.keys, given: Mutex::default() }
+        Outlet { client: &self.client, keys: &self.keys, given: Vec::new() }
     }
 
     fn slot(&self) -> &Slot {

@@ -91,6 +91,10 @@ impl Summary<'_> {
                      these have been made since it was drafted"
                 }
                 true => "\nit is proved that none of these payments has been made",
+                false if cleared.is_some() => {
+                    "\nthese payments may have been made with another `created`. Only a signer that \
+                     names nodes can tell"
+                }
                 false => "\n`payment sign` checks whether these payments have been made",
             };
         }

@@ -24,6 +24,7 @@ mod pipes;
 mod redated;
 mod resaved;
 mod results;
+mod retried;
 mod retries;
 mod rollback;
 mod rotation;

@@ -1,6 +1,6 @@
 //! An index that a process keeps up to date.
 //!
-//! A dated account's has the references that it has paid under. The chain forgets each after a window,
+//! A dated account's has the references of all its orders. The chain forgets each after a window,
 //! and would then pay a retry that has another `created` (journal/bugs/dated-retry-paid-twice.md). A
 //! lasting account's has all references of its statement.
 //!
@@ -14,7 +14,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 use std::{fmt, io};
 
-use keyturn_chain::{AccountId, AccountKind, Entry, Height, Outcome, Reason, Reference, encode};
+use keyturn_chain::{AccountId, AccountKind, Entry, Height, Reference, encode};
 use keyturn_files::FileError;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -45,7 +45,7 @@ impl Currency {
     }
 }
 
-/// Tells whether a dated account has already paid under a reference with another `created`.
+/// Tells whether a dated account has already used a reference with another `created`.
 pub struct UsedNames {
     light: Light,
     account: AccountId,
@@ -98,13 +98,6 @@ fn of_name(reference: Reference, created: Option<u64>) -> Fingerprint {
     Fingerprint::of_bytes(&encode(&(reference, created)))
 }
 
-/// A gateway takes the short spelling of a pacs.008 transaction so, and pays under the long one
-/// (journal/claims-of-transactions.md).
-fn is_claim(Entry { details, outcome, .. }: &Entry) -> bool {
-    let is_marked = details.created.is_none() && details.memo.as_bytes().starts_with(b"pacs.008");
-    is_marked && *outcome == Outcome::Rejected(Reason::ZeroAmount)
-}
-
 /// Release 0.5.0 may share the directory, and relies on these.
 fn of_received(reference: Reference) -> Fingerprint {
     Fingerprint::of_bytes(&encode(&(reference, "received")))
@@ -118,9 +111,8 @@ fn is_received(entry: &Entry) -> bool {
 fn fingerprints(kind: AccountKind, entries: &[Entry]) -> impl Iterator<Item = Fingerprint> {
     let of_entry = move |entry: &Entry| match (kind, entry.role.is_senders()) {
         (AccountKind::Dated, true) => {
-            let is_taken = !entry.outcome.is_rejected() || is_claim(entry);
-            let taken = is_taken.then(|| Fingerprint::of(entry.reference));
-            [taken, Some(of_name(entry.reference, entry.details.created))]
+            let name = of_name(entry.reference, entry.details.created);
+            [Some(Fingerprint::of(entry.reference)), Some(name)]
         }
         (AccountKind::Lasting, true) => [Some(Fingerprint::of(entry.reference)), None],
         (_, false) => [is_received(entry).then(|| of_received(entry.reference)), None],
@@ -233,7 +225,7 @@ impl UsedNames {
         Ok(Bookmark { through: header.height, hash: proof.account.posting.entries_hash })
     }
 
-    /// For each reference and `created`: whether an order under that reference has taken effect, and
+    /// For each reference and `created`: whether an order under that reference has had an outcome, and
     /// whether the one with that `created` has an outcome.
     pub(crate) async fn uses(
         &self,
@@ -247,8 +239,7 @@ impl UsedNames {
         Ok(wanted.iter().map(|both| both.map(|it| found.contains(&it))).collect())
     }
 
-    /// One of `references` under which only orders with a `created` have had outcomes, of which one took
-    /// effect.
+    /// One of `references` under which only orders with a `created` have had outcomes.
     pub async fn taken_among(&self, references: &[Reference]) -> Result<Option<Reference>> {
         let names = Vec::from_iter(references.iter().map(|&it| (it, None)));
         let uses = self.uses(&names, Currency::Recent).await?;

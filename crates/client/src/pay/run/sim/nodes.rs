@@ -117,13 +117,7 @@ impl World {
                 let uses = |(reference, created)| {
                     let under =
                         || self.since_log(through).filter(move |it| it.1.reference == reference);
-                    let is_taken = |it: Sent| {
-                        !it.record.outcome.is_rejected() || it.is_claim(self.chain.payer)
-                    };
-                    [
-                        under().any(|it| is_taken(it.1)),
-                        under().any(|it| it.0.details.created == created),
-                    ]
+                    [under().next().is_some(), under().any(|it| it.0.details.created == created)]
                 };
                 Reply::Uses(names.into_iter().map(uses).collect())
             }
