@@ -24,6 +24,10 @@ impl Record {
         Self { id, height, outcome }
     }
 
+    pub fn of_entry(entry: &Entry) -> Self {
+        Self { id: entry.transfer, height: entry.height, outcome: entry.outcome }
+    }
+
     pub fn of(receipt: &Receipt) -> Self {
         let (id, height) = (receipt.transfer.order.id(), receipt.header.height);
         Self { id, height, outcome: receipt.outcome }
@@ -39,7 +43,7 @@ pub(crate) struct Sent {
 
 impl Sent {
     pub fn of(entry: &Entry) -> Option<Self> {
-        let record = Record { id: entry.transfer, height: entry.height, outcome: entry.outcome };
+        let record = Record::of_entry(entry);
         entry.role.is_senders().then_some(Self { reference: entry.reference, record })
     }
 

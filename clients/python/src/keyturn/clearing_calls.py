@@ -15,13 +15,14 @@ from .details import NO_DETAILS, Details
 from .encoding import Hash, encode
 from .errors import Invalid, NodeError, Rejected, Timeout, require
 from .intents import NewReference
+from .interbank import Message, ToHold
 from .log import LogEntry
 from .queries import Queries
 from .reader import VerifiedReceipt
 from .references import Name
 from .results import Conflict, Result
 from .searching import Search
-from .transfers import Action, Reason, Unpaid
+from .transfers import LONG_WINDOWS, Action, Reason, Unpaid
 from .wallet import Wallet
 
 
@@ -195,12 +196,17 @@ class ClearingCalls(ABC):
     def _reserved(self, hold: bytes) -> tuple[VerifiedReceipt, HoldState]:
         held = self._queries.receipt(hold)
         order, action = held.order, held.order.action
-        if not isinstance(action, Hold) or held.hold is not Unpaid.HELD:
-            raise Invalid(f"the transfer {hold.hex()} has reserved no money")
-        pledge = Pledge(
-            order.sender, order.reference, action.receiver, action.amount, order.details
-        )
-        return held, HoldState(pledge, held.height + action.blocks, action.terms, None)
+        match action:
+            case Hold(receiver, amount, blocks, terms) if held.hold is Unpaid.HELD:
+                until = held.height + blocks
+            case Message(receiver, _, ToHold(amount)) if held.hold is Unpaid.HELD:
+                # A credit transfer's deadline ends it sooner.
+                until = held.height + LONG_WINDOWS * self._queries.trust.genesis.window_blocks
+                terms = None
+            case _:
+                raise Invalid(f"the transfer {hold.hex()} has reserved no money")
+        pledge = Pledge(order.sender, order.reference, receiver, amount, order.details)
+        return held, HoldState(pledge, until, terms, None)
 
     def _end(self, receiver: Wallet, hold: bytes, kind: type[Accept | Decline]) -> HoldState:
         self._queries.speak_for(receiver)

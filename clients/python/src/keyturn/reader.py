@@ -42,7 +42,7 @@ class Account:
     time_ms: int
     entries_hash: bytes
     frozen: bool = False
-    """Whether it can only receive, until it claims new keys. This is the node's word, unproved."""
+    """Whether it can only receive, until it claims new keys. Unless it is `locked`, that is the node's word."""
     sent: Sent = NOTHING_SENT
     """Its sent record, which ends where protocol version 5 begins."""
     log_since: int | None = None
@@ -71,7 +71,7 @@ class Account:
             height=header.height,
             time_ms=header.time_ms,
             entries_hash=proof.posting.entries_hash,
-            frozen=frozen,
+            frozen=frozen or bool(proof.profile and proof.profile.locked),
             sent=proof.sent_record,
             log_since=proof.state.log.since if proof.state.log else None,
             floor_ms=proof.floor.at(header.height + 1) if proof.floor else None,

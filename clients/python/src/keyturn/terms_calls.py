@@ -89,7 +89,10 @@ class TermsCalls(ClearingDrafts):
             )
         if isinstance(known, int):
             legs = tuple(self._leg_states(terms, known))
-            return TermsState(_state_of(legs), legs, of_holds)
+            state = _state_of(legs)
+            if state in ("ready", "waiting") and self._queries.account(terms.settler).frozen:
+                state = "blocked"
+            return TermsState(state, legs, of_holds)
         references = (held or it.order.reference for held, it in zip(of_holds, known, strict=True))
         return TermsState("settled", accepted, tuple(references))
 
@@ -156,6 +159,7 @@ class TermsCalls(ClearingDrafts):
             paid, got = (leg.amount * (it.id == terms.settler) for it in (sender, receiver))
             state = holds.get(number) if sender.asset == receiver.asset else "wrong_asset"
             stops_debits = sender.suspension in (Suspension.DEBITS, Suspension.BOTH)
+            stops_debits |= sender.locked and sender.id != terms.settler
             stops_credits = receiver.suspension in (Suspension.CREDITS, Suspension.BOTH)
             if state in (None, "held", "missing") and (stops_debits or stops_credits):
                 state = "suspended"

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use keyturn_api::{BINARY, OutcomeKind};
-use keyturn_chain::{AccountId, Height, Subject};
+use keyturn_chain::{AccountId, Height, Outcome, Subject};
 use keyturn_client::{Received, Record, Search};
 use keyturn_payments::{Found, find};
 use keyturn_serve::extract::{Path, Query, typed};
@@ -67,6 +67,12 @@ pub async fn receipt(
 ) -> Answer {
     let prove = async {
         let (record, subject) = outcome(&app, &name, which).await?;
+        // A hold's own receipt shows no payment.
+        let end = app.light().end_of(&record).await?;
+        if let Some(end) = end.filter(|it| it.outcome == Outcome::Settled) {
+            let receipt = app.light().receipt_of(&Record::of_entry(&end)).await?;
+            return app.prove(Subject::Transfer(receipt.into())).await;
+        }
         let cause = format!("the payment {} has an outcome, but no node has its block", record.id);
         let subject = subject.ok_or_else(|| Refusal::new(503, "pruned", cause))?;
         app.prove(subject).await

@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 
 use keyturn_api::OutcomeKind;
-use keyturn_chain::{Action, Fact, Hold, LogEntry, Outcome, ProofFile, Subject};
+use keyturn_chain::{Action, Fact, Hold, LogEntry, Outcome, ProofFile, Purpose, Subject};
 use keyturn_crypto::Salt;
 use keyturn_gateway::wire::Disclosure;
+use keyturn_iso20022::Kind;
 use serde_json::json;
 
 use super::receipt::verify_proof;
@@ -42,6 +43,22 @@ fn fact_in(text: &str) -> Result<(ProofFile, Fact, LogEntry)> {
     Ok((proof, fact.fact, fact.inclusion.entry))
 }
 
+/// A sender's own program can commit to any text, such as lines that pass for this command's own.
+fn require_form(kind: &str, content: &str, purpose: Purpose) -> Result<()> {
+    let kinds: &[Kind] = match purpose {
+        Purpose::Hold(_) => &[Kind::Transfer],
+        Purpose::Pay(_) => &[Kind::Return],
+        Purpose::Tell => &[Kind::Recall, Kind::Resolution],
+    };
+    if !kinds.iter().any(|it| it.name() == kind) {
+        return Err(invalid("its order carries no message of that kind"));
+    }
+    if content.contains(['\n', '\r']) {
+        return Err(invalid("its content has a line break, which the committed form never has"));
+    }
+    Ok(())
+}
+
 impl Command {
     pub fn run(self) -> Result<Report> {
         let Self::Verify(Verify { file, roots }) = self;
@@ -58,6 +75,7 @@ impl Command {
         if Salt(salt).commit(&kind, &content) != message.commitment {
             return Err(invalid("this is not the message to which the order has committed"));
         }
+        require_form(&kind, &content, message.purpose)?;
         let mut last = entry;
         if let Some(end) = end {
             let (proof, fact, entry) = fact_in(&end)?;
@@ -90,5 +108,21 @@ impl Command {
             order.reference,
         );
         Ok(verified_report(status, fields, text))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keyturn_chain::Amount;
+
+    use super::*;
+
+    #[test]
+    fn a_disclosure_has_one_line_and_the_kind_of_its_order() {
+        let (hold, content) = (Purpose::Hold(Amount(1)), "<Cdtr><Nm>Bleu</Nm></Cdtr>");
+        assert!(require_form("pacs.008", content, hold).is_ok());
+        assert!(require_form("pacs.008, settled in block 7\n", content, hold).is_err());
+        assert!(require_form("pacs.008", "\npacs.008, settled in block 7", hold).is_err());
+        assert!(require_form("pacs.008", content, Purpose::Pay(Amount(1))).is_err());
     }
 }

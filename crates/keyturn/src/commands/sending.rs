@@ -177,18 +177,16 @@ pub async fn report_paid(
             return Err(anyhow::Error::from(error).context(doubt));
         }
     };
-    let report = async {
-        match light.receipt_of(&record).await {
-            Err(error) if error.is_pruned() && out.is_none() => {
-                Ok(report_without_receipt(light, order, &record).await)
-            }
-            Err(error) if error.is_pruned() => {
-                let logged = light.log_receipt(order.sender, order.reference).await.ok();
-                let own = logged.filter(|it| it.proof.entry.transfer == record.id).ok_or(error)?;
-                report_subject(light, Subject::Logged(own.naming(&order).into()), out).await
-            }
-            receipt => report_receipt(light, receipt?, out).await,
+    let with_receipt = async |out: Option<&Destination>| match light.receipt_of(&record).await {
+        Err(error) if error.is_pruned() && out.is_none() => {
+            Ok(report_without_receipt(light, order, &record).await)
         }
+        Err(error) if error.is_pruned() => {
+            let logged = light.log_receipt(order.sender, order.reference).await.ok();
+            let own = logged.filter(|it| it.proof.entry.transfer == record.id).ok_or(error)?;
+            report_subject(light, Subject::Logged(own.naming(&order).into()), out).await
+        }
+        receipt => report_receipt(light, receipt?, out).await,
     };
     let outcome = judge(&Paid::Now(record)).0;
     let when = if is_earlier { " since before this run" } else { "" };
@@ -198,11 +196,15 @@ pub async fn report_paid(
             record.id
         )
     };
-    let report = report.await.with_context(committed)?.with_field("earlier", is_earlier);
-    let report = report.ok_if(!record.outcome.is_rejected());
+    let report = async |out: Option<&Destination>| {
+        let report = with_receipt(out).await.with_context(committed)?;
+        Ok(report.with_field("earlier", is_earlier).ok_if(!record.outcome.is_rejected()))
+    };
     if !is_earlier {
-        return Ok(report);
+        return report(out).await;
     }
-    let report = report.headed("this payment was made before, and is not made again");
-    with_end_of_hold(light, report, &record).await
+    let repeat = async |out: Option<&Destination>| {
+        Ok(report(out).await?.headed("this payment was made before, and is not made again"))
+    };
+    with_end_of_hold(light, &record, out, repeat).await
 }

@@ -57,7 +57,10 @@ impl Review {
                 false if is_open => Some(holds[&number]),
                 false => Some("accepted"),
             };
-            let is_stopped = from.suspension().stops_debits() || to.suspension().stops_credits();
+            // No hold of a locked account can be accepted.
+            let is_locked = from.is_locked() && part.from != terms.settler();
+            let is_stopped =
+                is_locked || from.suspension().stops_debits() || to.suspension().stops_credits();
             let state = match state {
                 None | Some("held" | "missing") if is_open && is_stopped => Some("suspended"),
                 other => other,
@@ -101,7 +104,7 @@ impl Review {
             () if are_all(&["held", "missing"]) => ("waiting", "some holds are missing"),
             () if are_all(&["held", "missing", "suspended", "unfunded"]) => (
                 "blocked",
-                "they cannot settle while a party is suspended, or the settler lacks money",
+                "they cannot settle while a party is suspended or locked, or the settler lacks money",
             ),
             () if are_all(&["held", "missing", "suspended", "unfunded", "unproved"]) => (
                 "unproved",

@@ -159,9 +159,11 @@ impl Get {
             return Err(failure("invalid", cause));
         }
         let ok = self.expected.judge(&subject, &self.source.roots)?;
-        let described = describe_and_write(light, subject, out).await?;
-        let report = Self::report_all(light, described, record, all).await?.ok_if(ok);
-        let report = with_end_of_hold(light, report, &record).await?;
+        let report = async |out: Option<&Destination>| {
+            let described = describe_and_write(light, subject, out).await?;
+            Ok(Self::report_all(light, described, record, all).await?.ok_if(ok))
+        };
+        let report = with_end_of_hold(light, &record, out, report).await?;
         let ok = report.is_ok() || self.expected.allow_rejected;
         Ok(report.ok_if(ok))
     }
@@ -351,16 +353,40 @@ fn require_reference(subject: &Subject, expected: &ReferenceText) -> Result<()> 
     Ok(())
 }
 
-/// Brings the `report` of `record` up to date, if that made a hold which has ended since.
-pub async fn with_end_of_hold(light: &Light, report: Report, record: &Record) -> Result<Report> {
+/// The `report` of `record`, brought up to date if that made a hold which has ended since. It writes the
+/// receipt to `out`, unless the hold is accepted: only the receipt of that acceptance shows a payment.
+pub async fn with_end_of_hold(
+    light: &Light,
+    record: &Record,
+    out: Option<&Destination>,
+    report: impl AsyncFnOnce(Option<&Destination>) -> Result<Report>,
+) -> Result<Report> {
+    let end = light.end_of(record).await;
+    let acceptance = end.iter().flatten().find(|it| it.outcome == Outcome::Settled).zip(out);
+    let mut report = report(out.filter(|_| acceptance.is_none())).await?;
+    if let Some((end, to)) = acceptance {
+        let receipt = light.receipt_of(&Record::of_entry(end)).await?;
+        let bytes = write_proof(light, Subject::Transfer(receipt.into()), to).await?;
+        report = report
+            .headed(&format!("wrote the receipt of its acceptance to {}", to.path().display()))
+            .with_field("file", to.path().to_string_lossy())
+            .with_field("bytes", bytes);
+    }
     let unknown = || format!("the hold {} was made before, and may have ended", record.id);
-    let Some(end) = light.end_of(record).await.with_context(unknown)? else { return Ok(report) };
+    let Some(end) = end.with_context(unknown)? else { return Ok(report) };
     let (outcome, state) = (end.outcome, HoldState::Ended(end));
     Ok(report
         .headed(&format!("the hold is {} since block {}", state.name(), state.height()))
         .with_field("state", state.name())
         .with_field("outcome", judge(&Paid::Now(Record { outcome, ..*record })).0)
         .ok_if(outcome == Outcome::Settled))
+}
+
+/// Returns the size of the file.
+async fn write_proof(light: &Light, subject: Subject, to: &Destination) -> Result<usize> {
+    let bytes = light.prove(subject).await?.to_bytes();
+    to.write(&bytes)?;
+    Ok(bytes.len())
 }
 
 /// Reports a verified receipt, and writes it to `out` with its proof.
@@ -394,11 +420,9 @@ pub async fn describe_and_write(
         (fields, text) = with_block(light, (fields, text), &record).await;
     }
     if let Some(to) = out {
-        let bytes = light.prove(subject).await?.to_bytes();
-        to.write(&bytes)?;
-        let path = to.path();
-        text += &format!("\nwrote {} ({} bytes)", path.display(), bytes.len());
-        (fields["file"], fields["bytes"]) = (json!(path.to_string_lossy()), json!(bytes.len()));
+        let (bytes, path) = (write_proof(light, subject, to).await?, to.path());
+        text += &format!("\nwrote {} ({bytes} bytes)", path.display());
+        (fields["file"], fields["bytes"]) = (json!(path.to_string_lossy()), json!(bytes));
     }
     Ok((fields, text))
 }

@@ -1,5 +1,6 @@
 //! The gateway, as a bank's systems call it.
 
+mod accepted;
 mod access;
 mod atomic;
 mod banks;
