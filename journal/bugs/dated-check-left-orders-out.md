@@ -8,7 +8,7 @@
 
 **Cause.** The index noted a reference only if its order took effect, and only payments and free holds were checked against it. [The first was our choice](dated-retry-paid-twice.md), but the chain itself refuses such a retry within the window, and the manual calls a rejection final.
 
-**Fix.** The index notes every order of the account. Every order with a `created` is checked, but for two. A hold ends only once. And a drafted cancellation has its draft's own time, so it must get through just when that draft would pay again.
+**Fix.** The index notes every payment, hold, opening and cancellation, whatever its outcome. Every order with a `created` is checked, but for two. A hold ends only once. And a drafted cancellation has its draft's own time, so it must get through just when that draft would pay again.
 
 **Cost.** A rejected reference cannot be used again with a new time. An index keeps its directory, since at pruned nodes it cannot be read again. So it lacks the rejections that an earlier release has read into it.
 

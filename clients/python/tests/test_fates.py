@@ -438,7 +438,8 @@ def test_the_claim_of_a_transaction_keeps_its_reference_from_a_dated_payment(
     wait_for(client, client.account(account.id).height + WINDOW + 2)
     with pytest.raises(NodeError, match=r"^reused"):
         client.pay(dated, shop, 5, "AAAADEFF/TX-1", created=datetime.now(UTC))
-    assert client.pay(dated, shop, 5, "ZERO", created=datetime.now(UTC)).settled
+    with pytest.raises(NodeError, match=r"^reused"):
+        client.pay(dated, shop, 5, "ZERO", created=datetime.now(UTC))
 
 
 def test_a_repeat_that_only_a_pruned_block_could_judge_is_not_sent_without_end(

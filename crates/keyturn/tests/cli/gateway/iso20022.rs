@@ -174,8 +174,8 @@ fn a_look_up_with_no_time_never_shows_a_dated_payment_as_the_transaction() {
         assert_eq!((&first["id"], &first["created"]), (&dated["id"], &dated["created"]));
     }
     wait_blocks(&net, 0, 45);
-    assert_eq!(statuses(&gateway, &message(&[(1, "1")])), "ACSC");
-    assert_eq!(gateway.read(&path)["outcome"], "settled");
+    refused(409, "reused", post(&gateway, &message(&[(1, "1")])));
+    refused(409, "created_needed", gateway.get(&path));
     assert_eq!(gateway.read(&format!("{path}?created={time}"))["id"], dated["id"]);
 }
 
@@ -254,8 +254,8 @@ fn a_dated_retry_with_another_time_or_route_never_pays_at_any_copy() {
         refused(409, "reused", copy.pay(&dated(2, 100)));
         assert_eq!(ok(copy.pay(&first))["id"], paid["id"]);
     }
-    assert_eq!(ok(gateway.pay(&dated(3, 5)))["outcome"], "settled");
-    assert_eq!(balance(&sandbox), 795);
+    refused(409, "reused", gateway.pay(&dated(3, 5)));
+    assert_eq!(balance(&sandbox), 800);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! An index that a process keeps up to date.
 //!
-//! A dated account's has the references of all its orders. The chain forgets each after a window,
+//! A dated account's has the references that it has used. The chain forgets each after a window,
 //! and would then pay a retry that has another `created` (journal/bugs/dated-retry-paid-twice.md). A
 //! lasting account's has all references of its statement.
 //!
@@ -14,7 +14,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 use std::{fmt, io};
 
-use keyturn_chain::{AccountId, AccountKind, Entry, Height, Reference, encode};
+use keyturn_chain::{AccountId, AccountKind, Entry, Height, Reference, Role, encode};
 use keyturn_files::FileError;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -112,7 +112,11 @@ fn fingerprints(kind: AccountKind, entries: &[Entry]) -> impl Iterator<Item = Fi
     let of_entry = move |entry: &Entry| match (kind, entry.role.is_senders()) {
         (AccountKind::Dated, true) => {
             let name = of_name(entry.reference, entry.details.created);
-            [Some(Fingerprint::of(entry.reference)), Some(name)]
+            // The rejection of a payment is final too.
+            let is_payment =
+                matches!(entry.role, Role::Payer | Role::Reserver | Role::Opener | Role::Canceller);
+            let is_taken = is_payment || !entry.outcome.is_rejected();
+            [is_taken.then(|| Fingerprint::of(entry.reference)), Some(name)]
         }
         (AccountKind::Lasting, true) => [Some(Fingerprint::of(entry.reference)), None],
         (_, false) => [is_received(entry).then(|| of_received(entry.reference)), None],
