@@ -104,6 +104,11 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [claims-of-transactions](claims-of-transactions.md) | An order that moves nothing locks the other spelling of a `TxId` |
 | [One way to pay](one-way-to-pay.md) | One call over a state machine with no I/O, and what its simulator found |
 | [One name for a payment](one-name-for-a-payment.md) | Other spellings are refused, and found through the account's index. A salted commitment tells a resend from another transaction |
+| [The names of a payment](the-names-of-a-payment.md) | One function gives a payment's references, and one ranks its outcomes |
+| [Silence is no proof](silence-is-no-proof.md) | A search ends in found, absent over a range of heights, or unknown |
+| [One path for messages](one-path-for-messages.md) | Every kind of ISO 20022 message is checked whole before anything is sent |
+| [One present](one-present.md) | Leaders keep to the common time, and gateways to the chain's |
+| [guesses](guesses.md) | A closed network answers a true guess as it does a false one |
 | [terms](terms.md) | All references of terms come from one name, so each step is safe to repeat |
 | [reporting-payments](reporting-payments.md) | A report says only what is proved |
 | [read-barrier](read-barrier.md) | A quorum confirms each read of the present |
@@ -120,6 +125,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | Testing | Decision |
 |---|---|
 | [simulator](simulator.md), [simulating-version-4](simulating-version-4.md) | Only the shell is simulated |
+| [closed-test-networks](closed-test-networks.md) | Tests run on closed networks, with only their party's rights |
 | [timed-simulator](timed-simulator.md) | Predictions count work, and do not time it |
 | [regions](regions.md), [power-loss](power-loss.md) | Regions and power loss are emulated on one machine |
 
