@@ -68,6 +68,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A disk fault under accounts' lattice keys left a node with no remedy that works](damaged-key-stops-a-node.md)
 - [A damaged log of references was mended at a megabyte in three seconds](damaged-log-mended-slowly.md)
 - [In a closed network, a dated account could not pay from a second machine](dated-account-needed-whole-blocks.md)
+- [The check of a dated retry left some orders and outcomes out](dated-check-left-orders-out.md)
 - [A dated payment passed the claim of a transaction](dated-payment-passed-a-claim.md)
 - [A dated retry could outlive the chain's hold](dated-retry-outlives-the-hold.md)
 - [A dated account's retry with another time paid twice](dated-retry-paid-twice.md)
@@ -77,6 +78,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Lines that a dead reader had taken were never sent again](dead-reader-lost-payments.md)
 - [A lost key took force though its node had declined it](declined-keys-took-force.md)
 - [A misnamed column in the directory paid another bank](directory-dropped-a-misnamed-column.md)
+- [A disclosure of a rejected order read as settled](disclosure-forged-its-own-verdict.md)
 - [An honest lane was shut out while blocks were late](distrusted-lane-shut-out.md)
 - [`payment draft --from wallet/account.json` stopped with `pruned`](draft-ignored-the-wallets-record.md)
 - [A new draft of a declined hold succeeded, and reserved nothing](draft-of-an-ended-hold-succeeded.md)
@@ -220,6 +222,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Links rested on ML-DSA after its retirement](links-rested-on-a-retired-scheme.md)
 - [Verdicts that rested on one node, or on an old state](live-draft-called-void.md)
 - [A node that met damage stayed in `catching up` for good](load-waited-for-a-dropped-snapshot.md)
+- [Terms of a locked party were called ready](locked-partys-terms-were-called-ready.md)
 - [One keeper's word let a node delete its copy](lone-keeper-had-the-last-copy.md)
 - [A lone validator's record stayed lost for good](lone-validator-stays-lost.md)
 - [Blocks that were full of long bulks did not count as full](long-bulks-never-filled-a-block.md)
@@ -336,10 +339,12 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A list with a pruned receipt hid its unpaid rows](pruned-list-hid-unpaid-rows.md)
 - [Signed bodies that were put back still counted as unsigned](put-back-bodies-stayed-unsigned.md)
 - [Python called an accepted hold held, and signed for holders that did not fit](python-called-an-accepted-hold-held.md)
+- [Python called a hold that was made a conflict](python-called-its-hold-a-conflict.md)
 - [Python printed a node's control codes, and one rejection was false in an `if`](python-control-codes-and-false-reason.md)
 - [Python's statement of a day covered the wrong hours with a zone of `pytz`](python-day-with-pytz.md)
 - [Python stopped, hung or erred where the command line did not](python-differed-from-the-command-line.md)
 - [Python's drafts lacked two guards of the command line](python-drafts-lacked-two-guards.md)
+- [Python failed on every credit transfer that had ended](python-failed-on-an-ended-credit-transfer.md)
 - [Python's `Wallet.keys` gave keys that a rekey had replaced](python-gave-a-wallets-replaced-keys.md)
 - [Python gave an account keys that were in no file](python-gave-an-account-unsaved-keys.md)
 - [Python's drafts lacked their history on nodes with an archive](python-history-missed-the-archive.md)
@@ -372,6 +377,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A node reported ready though its signer could not start again](ready-beside-a-signer-that-cannot-restart.md)
 - [Nodes reported ready though they could not vote at the activation](ready-but-unable-to-vote.md)
 - [A signer that was rebuilt from its backup trusted a record that a standby had outvoted](rebuilt-signer-trusts-a-stale-record.md)
+- [The receipt of an accepted hold did not verify](receipt-of-an-accepted-hold-failed.md)
 - [A received payment was called "unpaid, proved"](received-payment-was-called-unpaid.md)
 - [A record that began above genesis paid twice](record-above-genesis.md)
 - [The Rust client destroyed a wallet's only record](record-deleted.md)
@@ -483,6 +489,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Signatures wait out a backlog](signatures-wait-out-a-backlog.md)
 - [A signed order was sent though its reference had paid with another time](signed-order-skipped-the-dated-check.md)
 - [A signer told its operator of keys in its memory, not of its files](signer-answers-from-memory.md)
+- [A signer called a draft checked that repeated a payment](signer-called-a-repeat-checked.md)
 - [A signer was not told that its guard had been found out](signer-not-told-of-a-rival.md)
 - [A signer overlooked the loss of its token's files and keys](signer-overlooked-its-token.md)
 - [Commands replaced files that a signer needs](signers-files-replaced.md)
@@ -586,6 +593,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Version 6 refused an atomic bulk that it could execute](version-6-refused-a-mixed-bulk.md)
 - [Votes went into a call that had ended](votes-went-into-an-ended-call.md)
 - [A node vouched for history that it had lost](vouched-for-a-lost-archive.md)
+- [A dated order outlived its check, and paid twice](waiting-dated-draft-paid-twice.md)
 - [The manual's waits ended long before an epoch of an hour](waits-of-an-epoch.md)
 - [Before version 5, a wallet stopped once nodes had pruned one of its orders](wallet-stopped-at-pruned-orders.md)
 - [A wallet or a draft stopped with `pruned`, with no fault](wallet-stops-with-no-fault.md)
