@@ -11,3 +11,7 @@
 **Cost.** A keeper that is a validator counts only if the node can reach it, as the manual already said of any keeper.
 
 **Test.** `a_validator_that_calls_from_a_keepers_address_is_not_taken_for_it`.
+
+**What that fix missed.** A second tester had the address in `peers` first, and named it in `keepers` with no restart. The earlier claim was still noted as an answer, and certificates were lost again.
+The dialer now keeps a claim apart from an answer. Only an answer vouches for a promise, and a claim saves no call to an address that is a keeper's now.
+The test is `a_validator_that_called_from_an_address_is_not_taken_for_a_keeper_that_is_named_later`.

@@ -258,8 +258,7 @@ impl Mesh {
         };
         let address = SocketAddr::new(link.remote.ip().to_canonical(), greeting.port);
         let is_linked = |it| guest_number(&self.links, it).is_some();
-        let keepers = self.board.keepers.lock().clone();
-        let targets = self.dialer.claimed(address, (validator, session.instance), &keepers, |it| {
+        let targets = self.dialer.claimed(address, (validator, session.instance), |it| {
             it != session.instance && is_linked(it)
         });
         let is_unanswered = |link: &Link| {

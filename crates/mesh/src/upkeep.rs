@@ -78,6 +78,7 @@ impl Mesh {
         unrouted.into_iter().for_each(|id| self.step(id, Self::retire));
         self.pair(unpaired);
         self.shed_memory(held_bytes);
+        self.dialer.set_keepers(&self.board.keepers.lock());
         self.dialer.tick(self.poll.registry(), &self.routes.linked);
     }
 

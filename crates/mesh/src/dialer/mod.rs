@@ -57,6 +57,7 @@ pub struct Dialer {
 struct Target {
     address: PeerAddress,
     origin: Origin,
+    is_keeper: bool,
     resolved: Vec<SocketAddr>,
     is_name: bool,
     is_resolving: bool,
@@ -76,7 +77,15 @@ struct Target {
 enum Found {
     Nobody,
     Process(Instance),
+    /// A validator has called from there, and says that it listens there. Nothing proves that.
+    Claimed(Instance),
     ThisNode,
+}
+
+impl Found {
+    fn instance(self) -> Option<Instance> {
+        if let Self::Process(it) | Self::Claimed(it) = self { Some(it) } else { None }
+    }
 }
 
 enum State {
@@ -114,6 +123,7 @@ impl Dialer {
                 resolved: Vec::from_iter(numeric),
                 address,
                 origin,
+                is_keeper: false,
                 is_name: numeric.is_none(),
                 is_resolving: false,
                 looked_up_at: 0,
@@ -126,6 +136,11 @@ impl Dialer {
             self.last_target += 1;
             self.targets.insert(self.last_target, target);
         }
+    }
+
+    /// Has these addresses dialled until they answer, whoever claims them.
+    pub fn set_keepers(&mut self, keepers: &[PeerAddress]) {
+        self.targets.values_mut().for_each(|it| it.is_keeper = keepers.contains(&it.address));
     }
 
     /// The processes that were found at known addresses.
@@ -154,7 +169,7 @@ impl Dialer {
 
     pub fn was_found_at(&self, instance: Instance, origin: Origin) -> bool {
         let mut listed = self.targets.values().filter(|it| it.origin == origin);
-        listed.any(|target| target.found == Found::Process(instance))
+        listed.any(|target| target.instance() == Some(instance))
     }
 
     pub fn tick(&mut self, registry: &Registry, linked: &Linked) {
@@ -281,10 +296,7 @@ impl Dialer {
 
     /// The process that was last found at `id`, if it had this TLS key.
     pub fn expected(&self, id: TargetId, tls: Hash) -> Option<Instance> {
-        match self.targets.get(&id)?.found {
-            Found::Process(instance) if instance.tls == tls => Some(instance),
-            _ => None,
-        }
+        self.targets.get(&id)?.instance().filter(|instance| instance.tls == tls)
     }
 
     pub fn found(&mut self, id: TargetId, instance: Instance) {
@@ -310,23 +322,25 @@ impl Dialer {
     }
 
     /// Notes a validator that dialled in and listens at `address`, which then needs no dialling.
-    /// That is only a claim, so it never displaces a process that is still linked, and never stands
-    /// for one of the `keepers`. Returns the targets that it covers.
+    /// That is only a claim, so it never displaces a process that is still linked. Returns the
+    /// targets that it covers.
     pub fn claimed(
         &mut self,
         address: SocketAddr,
         (validator, instance): (ValidatorId, Instance),
-        keepers: &[PeerAddress],
         is_linked: impl Fn(Instance) -> bool,
     ) -> Vec<TargetId> {
         let (mut covered, mut has_healed) = (Vec::new(), false);
         for (&id, target) in self.targets.iter_mut().filter(|it| it.1.resolved.contains(&address)) {
             // Validators behind one public address can listen on the same inner port.
-            let is_anothers = keepers.contains(&target.address)
-                || matches!(target.origin, Origin::Announced(other) if other != validator);
-            if !is_anothers && !matches!(target.found, Found::Process(found) if is_linked(found)) {
+            let is_anothers =
+                matches!(target.origin, Origin::Announced(other) if other != validator);
+            if is_anothers || target.instance().is_some_and(&is_linked) {
+                continue;
+            }
+            has_healed |= target.note(Found::Claimed(instance));
+            if target.instance().is_some() {
                 covered.push(id);
-                has_healed |= target.note(Found::Process(instance));
                 if matches!(target.state, State::Connecting(_)) {
                     target.state = State::Waiting { ticks_left: 0 };
                 }
@@ -340,18 +354,19 @@ impl Dialer {
 }
 
 impl Target {
+    /// The process that is taken to be there. A keeper has to answer.
     fn instance(&self) -> Option<Instance> {
-        if let Found::Process(instance) = self.found { Some(instance) } else { None }
+        match self.found {
+            Found::Claimed(_) if self.is_keeper => None,
+            found => found.instance(),
+        }
     }
 
     /// Whether a link from here would lead to a peer that has one already.
     fn is_covered(&self, linked: &Linked) -> bool {
-        match self.found {
-            _ if self.is_for_a_linked(linked) => true,
-            Found::Process(instance) => linked.instances.contains(&instance),
-            Found::ThisNode => true,
-            Found::Nobody => false,
-        }
+        self.is_for_a_linked(linked)
+            || self.found == Found::ThisNode
+            || self.instance().is_some_and(|instance| linked.instances.contains(&instance))
     }
 
     /// Whether it is only known as the address of a validator that has a link.
@@ -392,7 +407,11 @@ impl Target {
 
     /// Notes who is there, and says whether that is the very process that was out of reach.
     fn note(&mut self, found: Found) -> bool {
-        let is_same = std::mem::replace(&mut self.found, found) == found;
+        let is_same = found.instance().is_some_and(|it| self.found.instance() == Some(it));
+        // A process that has answered loses nothing by calling too.
+        if !(is_same && matches!(found, Found::Claimed(_))) {
+            self.found = found;
+        }
         std::mem::take(&mut self.is_out_of_reach) && is_same
     }
 

@@ -63,6 +63,28 @@ fn a_validator_that_calls_from_a_keepers_address_is_not_taken_for_it() {
 }
 
 #[test]
+fn a_validator_that_called_from_an_address_is_not_taken_for_a_keeper_that_is_named_later() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.stopped_network(&quick(2));
+    let [mut own, mut neighbour] = [0, 1].map(|it| net.home(it).config().unwrap());
+    own.peers = vec![neighbour.p2p.into()];
+    neighbour.p2p.set_ip([127, 0, 0, 2].into());
+    net.home(0).write_config(&own).and(net.home(1).write_config(&neighbour)).unwrap();
+    crate::support::start_until_voting(&net);
+    own.keepers = own.peers.clone();
+    net.home(0).write_config(&own).unwrap();
+    until("it has read that", || {
+        let log = fs::read_to_string(sandbox.path("net/logs/node0.log")).unwrap();
+        log.contains("list of peers changed")
+    });
+    wait_blocks(&net, 0, 10);
+    let named = await_status(&net.node(0).unwrap(), "it answers", |_| true).height;
+    wait_for_many_answers(&net);
+    wait_blocks(&net, 0, 50);
+    assert!(status(&net.node(0).unwrap()).unwrap().earliest.certificates <= named);
+}
+
+#[test]
 fn a_lone_keeper_that_loses_its_disk_costs_no_history() {
     let sandbox = Sandbox::new();
     let (net, _, paid) = beside_a_keeper(&sandbox, |_| ());
