@@ -214,3 +214,24 @@ fn the_lost_last_headers_of_an_open_epoch_are_missing_until_an_export_fills_them
         assert_eq!(archive.verdict(Transfers), None);
     }
 }
+
+#[test]
+fn a_snapshot_with_a_false_chunk_is_not_copied_into_an_archive() {
+    let network = Network::new(7);
+    let (header, parts) = (&network.blocks[6].header, &network.snapshots[1].1);
+    assert!(parts.len() > 1);
+    for spoilt in 1..parts.len() {
+        let dir = tempfile::tempdir().unwrap();
+        let place = Location::Directory(dir.path().into());
+        let archive = Archive::create(&place, &network.genesis).unwrap();
+        let copy = |parts: &[Vec<u8>]| {
+            let supply = checked(|key| Ok(parts.get(key as usize).map(encode)));
+            archive.copy_snapshot((&network.genesis, Some(header)), (supply, None)).unwrap()
+        };
+        let mut false_parts = parts.clone();
+        *false_parts[spoilt].last_mut().unwrap() ^= 1;
+        assert!(!copy(&false_parts), "chunk {spoilt}");
+        assert!(!copy(&[]), "chunk {spoilt}");
+        assert!(copy(parts) && copy(&[]), "chunk {spoilt}");
+    }
+}

@@ -87,6 +87,7 @@ fn each_run_is_written_once_and_kept_for_as_long_as_a_snapshot_names_it() {
     }
     assert!(bytes(data.path(), SNAPSHOTS) < window_bytes);
     assert_eq!(files(data.path(), RECENT_REFERENCES).len(), 3, "the heights from 128 on");
+    assert_eq!(files(data.path(), SPARE_REFERENCES).len(), 3);
 }
 
 #[test]
@@ -209,6 +210,21 @@ fn damage_to_one_file_of_references_costs_no_snapshot_and_the_next_one_mends_it(
         assert!(states[1..3].iter().all(|state| gives(&snapshots, state)), "byte {at}");
         fs::remove_dir_all(data.path().join(SPARE_REFERENCES.0)).unwrap();
         assert!(gives(&open(data.path(), 0), &states[2]), "byte {at}");
+    }
+}
+
+#[test]
+fn a_damaged_spare_costs_no_snapshot() {
+    let states = states(ProtocolVersion::V7);
+    for at in harms() {
+        let data = tempfile::tempdir().unwrap();
+        states[..2].iter().for_each(|state| write(&open(data.path(), 0), state));
+        harm(&files(data.path(), SPARE_REFERENCES)[1], at);
+        let snapshots = open(data.path(), 0);
+        assert!(states[..2].iter().all(|state| gives(&snapshots, state)), "byte {at}");
+        write(&snapshots, &states[2]);
+        let restarted = open(data.path(), 0);
+        assert!(states[1..3].iter().all(|state| gives(&restarted, state)), "byte {at}");
     }
 }
 
