@@ -11,3 +11,6 @@
 **What remains.** An audit does not ask for the handover that an archive's last header names. So an export that release 0.5.0 left so shows no fault until it is restored. One more export mends it.
 
 **Test.** `an_export_that_an_epochs_end_overtakes_restores_whole`.
+
+**What that fix missed.** A second tester exported from a node that had just restarted. The export asked for no handover, since that node's first status had said that it was not caught up.
+An export now asks until it has the committee that its newest headers name, and fails if the node does not give that. The test is `an_export_from_a_node_that_was_not_caught_up_restores_whole`.

@@ -9,3 +9,6 @@
 **Fix.** A node with no blocks gives up just its anchor. The error of `restore` and the guide name that step.
 
 **Test.** `a_wiped_network_goes_back_to_an_export_from_before_a_change_of_keys`.
+
+**What that fix missed.** A second tester took the guide's step where no key had changed since the export, and it failed, as did a repeat. It now succeeds for any node with no headers.
+The test is `a_wiped_node_gives_up_its_blocks_though_no_key_has_changed`.

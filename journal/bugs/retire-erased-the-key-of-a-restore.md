@@ -14,3 +14,7 @@ Refusing every node with no archive would stop operators whose only copies are t
 **Cost.** A key stays for up to an epoch longer.
 
 **Test.** `a_key_stays_until_the_archive_has_a_block_that_no_longer_needs_it`.
+
+**What that fix missed.** A second tester put the archive back from an older copy. The node reported that, but `archived` kept its height, and the key was erased. The command now refuses while the node reports any trouble with its archive.
+A trouble that never ends, such as two histories, thus leaves the key to be removed by hand. By reading, a node that has just started and has yet to look over its archive still reports none.
+The test is `a_key_stays_while_the_archive_is_an_older_copy`.

@@ -9,6 +9,7 @@ use keyturn_archive::{
     Archive, Catalog, Certifier, Kind, RunId, agree, any_of, if_intact, is_cold,
 };
 use keyturn_chain::{Checkpoint, Genesis, HeaderRun, Height, Schedule};
+use keyturn_crypto::Hash;
 use rangemap::RangeSet;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use serde::Serialize;
@@ -78,7 +79,8 @@ pub fn export(
     // no node can take that epoch. So its headers are read before the handovers.
     let newest = run_of(node, last)?;
     let reached = epochs.of(RunId::of(epochs, &newest).last.height.next());
-    let schedule = export_handovers(node, (&catalog, genesis), first..=reached)?;
+    let schedule =
+        export_handovers(node, (&catalog, genesis), first..=reached, newest.next_committee)?;
     let run_of = |epoch| if epoch == last { Ok(newest.clone()) } else { run_of(node, epoch) };
     let meter = Meter::new(end.since(epochs.start(first)), progress);
     let export_window = |start: u64| {
@@ -129,10 +131,12 @@ fn export_genesis_accounts(
 
 /// Verifies the committees up to the epochs `wanted`, and copies the handovers to those that start in
 /// them. Five years of handovers take gigabytes, so it asks the node only for those past the archive's.
+/// It fails unless it gets to the committee `last`.
 fn export_handovers(
     node: &NodeSource,
     (catalog, genesis): (&Catalog, &Genesis),
     wanted: RangeInclusive<u64>,
+    last: Hash,
 ) -> io::Result<Schedule> {
     let mut schedule = Schedule::new(genesis).map_err(io::Error::other)?;
     for epoch in catalog.handover_epochs().into_iter().filter(|epoch| epoch <= wanted.end()) {
@@ -145,11 +149,13 @@ fn export_handovers(
             break;
         }
     }
-    for handover in node.handovers_after(schedule.newest().number) {
-        let handover = handover.map_err(io::Error::other)?;
+    let lacking = || io::Error::other("the node does not give the committee that its headers name");
+    let mut handovers = node.handovers_after(schedule.newest().number);
+    while schedule.newest().hash() != last {
+        let handover = handovers.next().ok_or_else(lacking)?.map_err(io::Error::other)?;
         let epoch = catalog.epochs().of(handover.committee.first_height);
         if epoch > *wanted.end() {
-            break;
+            return Err(lacking());
         }
         let what = format_args!("the node's handover to epoch {epoch}");
         schedule.hand_over(&handover).map_err(|it| io::Error::other(Fault::from(it).of(what)))?;

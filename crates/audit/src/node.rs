@@ -189,12 +189,12 @@ impl NodeSource {
         self.client.ask(async || self.client.node.genesis().await)
     }
 
+    /// It asks for each page only when that is needed.
     pub(crate) fn handovers_after(
         &self,
         number: u32,
     ) -> impl Iterator<Item = Result<Handover, Fault>> {
-        // A node that has not caught up does not say that there are no more.
-        let mut after = (self.status.caught_up || number < self.status.committee).then_some(number);
+        let mut after = Some(number);
         let pages = iter::from_fn(move || {
             let number = after.take()?;
             Some(match self.client.ask(async || self.client.node.handovers(number).await) {
@@ -286,6 +286,10 @@ impl Source for NodeSource {
         &self,
     ) -> Box<dyn Iterator<Item = (Option<Height>, Result<Handover, Fault>)> + '_> {
         self.await_history(HistoryKind::Headers, Height::GENESIS);
+        // A node that has not caught up does not say that there are no more.
+        if !self.status.caught_up && self.status.committee == 0 {
+            return Box::new(iter::empty());
+        }
         Box::new(self.handovers_after(0).map(|handover| (None, handover)))
     }
 

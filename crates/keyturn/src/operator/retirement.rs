@@ -7,6 +7,7 @@
 
 use std::collections::{HashMap, HashSet};
 
+use keyturn_api::Status;
 use keyturn_chain::control::view::GovernanceView;
 use keyturn_chain::{Checkpoints, Committee, Height};
 use keyturn_client::{Light, Options};
@@ -49,7 +50,7 @@ impl OperatorClient {
         }
         if !spent.is_empty() {
             let (present, past) = self.verified_uses(&spent, view.height).await?;
-            let archived = self.link.status().await?.archived;
+            let Status { archived, archive_trouble, .. } = self.link.status().await?;
             for file in std::mem::take(&mut spent) {
                 let why = match (past.get(&fingerprint(&file)), archived) {
                     _ if present.contains(&fingerprint(&file)) => {
@@ -59,6 +60,12 @@ impl OperatorClient {
                     (Some(&end), Some(archived)) if archived < end => format!(
                         "must stay, since a restore from the node's archive, which ends at block \
                          {archived}, would need it. Try again once the archive has block {end}"
+                    ),
+                    // `archived` does not fall when the archive loses what it had.
+                    (Some(end), _) if let Some(trouble) = &archive_trouble => format!(
+                        "must stay, since a restore from the node's archive may need it: {trouble}. \
+                         Try again once that is mended. If it cannot be, export the chain beyond \
+                         block {end}, and remove the key by hand"
                     ),
                     (Some(end), _) => {
                         progress(format_args!(

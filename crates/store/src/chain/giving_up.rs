@@ -48,8 +48,8 @@ impl ChainStore {
         let (store, epochs) = (Self::open_in_home(home, data, genesis)?, genesis.epochs());
         let later_anchor = store.anchor()?.filter(|it| it.header.height > last);
         let later_anchor = later_anchor.map(|_| store.0.anchor.file.path().to_owned());
-        // A node that has lost all its blocks has only its anchor to give up, and is then restored.
-        let is_wiped = store.extent().headers == Height::GENESIS && later_anchor.is_some();
+        // A node that has lost all its blocks has at most its anchor to give up, and is then restored.
+        let is_wiped = store.extent().headers == Height::GENESIS;
         let last =
             if is_wiped { Height::GENESIS } else { store.require_end_at(last).map(|()| last)? };
         let open = epochs.of(last.next());

@@ -23,9 +23,18 @@ fn an_export_mends_every_part_that_it_counts() {
     }
 }
 
-/// The node's status is from just before the end of an epoch that ends with a handover.
 #[test]
 fn an_export_that_an_epochs_end_overtakes_restores_whole() {
+    export_across_a_handover(true);
+}
+
+#[test]
+fn an_export_from_a_node_that_was_not_caught_up_restores_whole() {
+    export_across_a_handover(false);
+}
+
+/// The node's status is from just before the end of an epoch that ends with a handover.
+fn export_across_a_handover(caught_up: bool) {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));
     sandbox.ok("localnet migrate --dir net --suite hybrid");
@@ -33,6 +42,7 @@ fn an_export_that_an_epochs_end_overtakes_restores_whole() {
     let earlier = Fault::Edit(std::sync::Arc::new(move |bytes| {
         let mut status: Status = serde_json::from_slice(&bytes).unwrap();
         (status.height, status.headers) = (Height(last - 2), Height(last - 2));
+        (status.caught_up, status.committee) = (caught_up, 0);
         serde_json::to_vec(&status).unwrap()
     }));
     let slow = Relay::new(net.node(0).unwrap().url(), "/v1/status", earlier);
@@ -91,6 +101,39 @@ fn a_key_stays_until_the_archive_has_a_block_that_no_longer_needs_it() {
     let tip = await_status(&node, "it votes", |now| now.voting).height;
     await_status(&node, "that is archived", |now| now.archived > Some(tip));
     sandbox.ok(retire);
+}
+
+#[test]
+fn a_key_stays_while_the_archive_is_an_older_copy() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { archive: Some(directory(&sandbox)), ..quick(1) });
+    let node = net.node(0).unwrap();
+    await_status(&node, "an epoch is archived", |now| now.archived > Some(Height(0)));
+    restart_with(&sandbox, &net, |_| sandbox.snapshot("history", "older"));
+    sandbox.ok("key rotate --home net/node0 --scheme ed25519 --wait");
+    let tip = await_status(&node, "the key takes effect", |now| now.committee == 1).height;
+    await_status(&node, "that is archived", |now| now.archived > Some(tip));
+    restart_with(&sandbox, &net, |_| {
+        fs::remove_dir_all(sandbox.path("history")).unwrap();
+        fs::rename(sandbox.path("older"), sandbox.path("history")).unwrap();
+    });
+    await_status(&node, "it tells of its archive", |now| now.archive_trouble.is_some());
+    let refusal = sandbox.fails("refused", "key retire --home net/node0 --scheme ed25519");
+    assert!(refusal.contains("a restore from the node's archive"), "{refusal}");
+}
+
+#[test]
+fn a_wiped_node_gives_up_its_blocks_though_no_key_has_changed() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    until("two epochs are over", || height(&net, 0) > 20);
+    sandbox.ok(&format!("export --archive copy --to 19 --node {}", net.node(0).unwrap().url()));
+    net.kill(&[0]).unwrap();
+    fs::remove_dir_all(net.home(0).data_dir()).unwrap();
+    for _ in 0..2 {
+        sandbox.ok("node --home net/node0 --give-up-above 19");
+    }
+    assert_eq!(sandbox.ok("restore --home net/node0 --archive copy")["height"], 19);
 }
 
 #[test]
