@@ -21,3 +21,6 @@ Testers found eight wrong payments or answers that a pacs.008 was already guarde
 | Hold the receiver to the new rules too | It would blank returns that 0.5.0 has sent and that have settled |
 
 **Its cost.** A return or a recall waits for one read of the log before it is sent, and a return for one more for each earlier rejection. The sender parses each delivered document once more, and a pacs.008 twice. For a short pacs.008 that took 43 µs in the test build on a busy machine, beside 15 µs to pack it. No release build was measured.
+
+**What it refused by mistake.** A second tester found three messages that 0.5.0 took: a `MsgDefIdr` in capitals, an envelope with an element that begins with `Orgnl`, and the paid bank's pacs.028 that the payer passes on unchanged. All are taken again.
+The fuzz target had also begun to skip each letter that the sender's check refuses, which is the check that it asserts. It skips none now.

@@ -38,12 +38,6 @@ pub fn check(input: &[u8]) {
         drop(receive(&plaintext, Reference([0; 16]), &Action::Message(message.into())));
     }
     for (plaintext, reference, action) in sealed(input).unwrap_or_default() {
-        let Action::Message(order) = &action else {
-            unreachable!("only a message has a plaintext")
-        };
-        let recipient = Recipient { account: RECEIVER, currency: &BANK.1, directory: &BANK.2 };
-        let Ok(packed) = recipient.pack(&plaintext, (SENDER, reference), order) else { continue };
-        let plaintext = Plaintext::unpack(&packed).expect("it was packed");
         let listed =
             receive(&plaintext, reference, &action).expect("an honest message has no problem");
         let again = Plaintext { document: listed, ..plaintext.clone() };
@@ -75,8 +69,15 @@ fn sealed(input: &[u8]) -> keyturn_iso20022::Result<Vec<(Plaintext, Reference, A
                 answer_within,
             };
             let plan = scheme.plan(&message)?;
-            let own = message.objection_of(&SENDER, directory).or(plan[0].objection.clone());
-            own.map_or(Ok(()), Err)?;
+            message.objection_of(&SENDER, directory).map_or(Ok(()), Err)?;
+            if let Some(objection) = plan[0].objection.clone() {
+                // The plan runs the receiver's check, which would hide what that wrongly refuses.
+                assert!(
+                    !objection.to_string().contains("the other bank would refuse"),
+                    "{objection}"
+                );
+                return Err(objection);
+            }
             for it in plan {
                 let unpacked =
                     it.delivery.map(|it| Plaintext::unpack(&it.plaintext).expect("it was packed"));
@@ -200,5 +201,14 @@ mod tests {
     fn the_seeds_are_valid_enough_to_be_sealed() {
         let letters = |it: &Vec<u8>| Some(sealed(it).ok()?.len());
         assert_eq!(Vec::from_iter(seeds().iter().filter_map(letters)), [1, 0, 1, 0, 2, 1]);
+    }
+
+    #[test]
+    fn every_letter_of_the_seeds_is_packed_for_its_receiver() {
+        let recipient = Recipient { account: RECEIVER, currency: &BANK.1, directory: &BANK.2 };
+        for (plaintext, reference, action) in seeds().iter().flat_map(|it| sealed(it)).flatten() {
+            let Action::Message(order) = &action else { panic!("it is no message") };
+            recipient.pack(&plaintext, (SENDER, reference), order).unwrap();
+        }
     }
 }

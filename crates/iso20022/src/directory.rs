@@ -148,6 +148,21 @@ impl Directory {
         former.flatten().any(|it| it.1 == *account)
     }
 
+    /// Whether any of `ids` has moved from `account` to another, which may send the same transaction.
+    pub fn has_left(&self, account: &AccountId, ids: &[String]) -> bool {
+        let has_left = |id: &String| {
+            let mut former = self.former.get(id).into_iter().flatten();
+            former.any(|(system, former)| {
+                let present = self.accounts.get(id).and_then(|it| it.get(system));
+                former == account && present.is_some_and(|it| it != account)
+            })
+        };
+        ids.iter().any(|id| match is_bic(id) && !self.accounts.contains_key(id) {
+            true => has_left(&normal(&id[..8])),
+            false => has_left(id),
+        })
+    }
+
     /// Every account that it knows.
     pub fn accounts(&self) -> impl Iterator<Item = AccountId> {
         let former = self.former.values().flatten().map(|it| &it.1);

@@ -63,7 +63,10 @@ impl Enquiry {
             !next.is_empty() && next.iter().all(|it| it != account && !debtors.contains(it))
         };
         let instructs = is_own(&self.instructing);
-        Ok(if !instructs && !instructors.is_empty() {
+        // The paid bank has asked, and this one passes that request on as it came.
+        let is_passed_on = debtor.ids().any(|id| directory.may_be_of(account, id))
+            && (self.instructed.ids().next().is_none() || is_own(&self.instructed));
+        Ok(if !instructs && !instructors.is_empty() && !is_passed_on {
             Asked::From(instructors)
         } else if debtor.ids().next().is_none() || is_own(debtor) || (instructs && is_onward()) {
             Asked::Own

@@ -21,6 +21,8 @@ const MAX_NAMESPACE_BYTES: usize = 256;
 #[rustfmt::skip]
 const PARTS_OF_A_BODY: [&str; 8] =
     ["GrpHdr", "Assgnmt", "CdtTrfTxInf", "TxInf", "TxInfAndSts", "Undrlyg", "CxlDtls", "SplmtryData"];
+/// How the name of an element begins that is about an earlier message.
+const QUOTE: &str = "Orgnl";
 
 /// Takes what a message's body holds, from its own start tag to its end tag.
 pub(crate) trait Body {
@@ -51,6 +53,8 @@ struct Reading<B, F> {
     text: String,
     /// The kind that the body, or else the envelope, has named first.
     kind: Option<Kind>,
+    /// An element outside the body that is about an earlier message.
+    quote: Option<String>,
     envelope: Envelope,
 }
 
@@ -62,12 +66,17 @@ pub(crate) fn read<B: Body>(
     let text = decoded(bytes)?;
     let mut reader = NsReader::from_str(&text);
     reader.config_mut().expand_empty_elements = true;
-    let (body, inner, outer, has_root, own, kind, envelope) = Default::default();
-    let mut reading = Reading { begin, body, inner, outer, has_root, text: own, kind, envelope };
+    let (body, inner, outer, has_root, own, kind, quote, envelope) = Default::default();
+    let mut reading =
+        Reading { begin, body, inner, outer, has_root, text: own, kind, quote, envelope };
     reading.read(&mut reader, &text).map_err(|cause| {
         let read = text.bytes().take(reader.buffer_position() as usize);
         Error::new(format_args!("line {}: {cause}", 1 + read.filter(|&it| it == b'\n').count()))
     })?;
+    // Every other kind is itself about an earlier message, which its envelope may name.
+    if let (Some(Kind::Transfer), Some(name)) = (reading.kind, reading.quote.take()) {
+        reading.object(format_args!("has {name} outside its body"));
+    }
     let unknown = "it is no pacs.008, pacs.002, pacs.004, pacs.028, camt.056 or camt.029";
     Ok((reading.body.ok_or_else(|| Error::new(unknown))?, reading.envelope))
 }
@@ -112,6 +121,10 @@ impl<B: Body, F: FnMut(Kind) -> Result<B>> Reading<B, F> {
             let name = name.into_inner();
             match (Kind::of_body(name), &self.body) {
                 (Some(kind), None) => {
+                    if let Some(outer) = self.outer.iter().find(|it| it.starts_with(QUOTE)).cloned()
+                    {
+                        self.object(format_args!("has its body within {outer}"));
+                    }
                     self.name_kind(Some(kind), format_args!("has {name}"));
                     (self.kind, self.body) = (Some(kind), Some((self.begin)(kind)?));
                 }
@@ -136,8 +149,10 @@ impl<B: Body, F: FnMut(Kind) -> Result<B>> Reading<B, F> {
                 format_args!("has {name:.40} of {definition}"),
             );
         }
-        let is_part = PARTS_OF_A_BODY.contains(&name) || name.starts_with("Orgnl");
-        if is_part || Kind::of_body(name).is_some() {
+        if name.starts_with(QUOTE) {
+            self.quote = Some(format!("{name:.40}"));
+        }
+        if PARTS_OF_A_BODY.contains(&name) || Kind::of_body(name).is_some() {
             self.object(format_args!("has {name:.40} outside its body"));
         }
         self.outer.push(format!("{name:.40}"));
@@ -188,7 +203,8 @@ impl<B: Body, F: FnMut(Kind) -> Result<B>> Reading<B, F> {
             }
             (_, "CpyDplct", "COPY" | "CODU") => self.object("is marked as a copy for information"),
             (Some("AppHdr"), "MsgDefIdr", id) => {
-                self.name_kind(Kind::within(id), format_args!("has the MsgDefIdr {id:.40}"));
+                let kind = Kind::within(&id.to_ascii_lowercase());
+                self.name_kind(kind, format_args!("has the MsgDefIdr {id:.40}"));
             }
             _ => {}
         }

@@ -11,6 +11,8 @@ use crate::{Directory, Error, Kind, Result, Submission};
 
 const FOREIGN: &str =
     "neither InstgAgt nor DbtrAgt is an agent that the directory gives this gateway's account";
+const MOVED: &str = "one of its agents has moved from this gateway's account to another, which may \
+                     have sent it. Send it from that account";
 
 /// A customer credit transfer, bare or in an envelope.
 #[derive(Debug, Clone)]
@@ -57,7 +59,10 @@ impl Message {
             };
             let foreign =
                 (!is_sent && !names_sender(fields) && must_name()).then(|| FOREIGN.to_owned());
-            let cause = foreign.or_else(|| directory.doubt(&paid_agent(header, fields)))?;
+            let moved =
+                || directory.has_left(sender, &senders(header, fields)).then(|| MOVED.to_owned());
+            let cause =
+                foreign.or_else(moved).or_else(|| directory.doubt(&paid_agent(header, fields)))?;
             Some(Error::new(cause).in_transaction(at))
         })
     }

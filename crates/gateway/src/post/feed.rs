@@ -72,6 +72,11 @@ impl Window {
             .then(|| (self.blocks.range(first..).cloned().collect(), end))
     }
 
+    /// Those of its blocks that lie above `height`.
+    pub fn above(&self, height: Height) -> impl Iterator<Item = &Arc<Block>> {
+        self.blocks.range(self.blocks.partition_point(|it| it.before.next <= height)..)
+    }
+
     pub fn at(&self, height: Height) -> Option<&Block> {
         Some(&self.blocks[self.blocks.binary_search_by_key(&height, |it| it.before.next).ok()?])
     }

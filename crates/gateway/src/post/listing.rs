@@ -13,6 +13,7 @@ use keyturn_iso20022::{Ids, Kind, Reported, Returned, Statement, Status, write_r
 use rayon::prelude::*;
 
 use super::feed::end_in;
+use super::patience::Patience;
 use super::{Block, Letters, MessageId, Once, Post, Reader, USUAL_TRANSFER, commitment, proved};
 use crate::wire::InboxMessage;
 
@@ -61,8 +62,9 @@ impl Post {
             };
             (block, letters)
         };
+        let page = &blocks;
         let mut blocks =
-            stream::iter(Vec::from_iter(blocks.into_iter().map(fetch))).buffered(BLOCKS_AT_ONCE);
+            stream::iter(Vec::from_iter(page.iter().cloned().map(fetch))).buffered(BLOCKS_AT_ONCE);
         let (mut messages, mut bytes, began) = (Vec::new(), 0, Instant::now());
         while let Some((block, letters)) = blocks.next().await {
             let is_listed =
@@ -82,8 +84,10 @@ impl Post {
                     Some(Err(error)) => Err(error),
                     Some(Ok(letters)) => {
                         if opened.len() == 0 {
+                            let (next, patience) =
+                                (&entries[place..], Patience::new(self, page, began));
                             let next =
-                                self.open_next(&letters, &entries[place..], block.time_ms, reader);
+                                self.open_next(&letters, next, block.time_ms, reader, &patience);
                             opened = next.await.into_iter();
                         }
                         opened.next().transpose()
@@ -115,6 +119,7 @@ impl Post {
         entries: &[&Entry],
         time_ms: u64,
         reader: &Reader,
+        patience: &Patience<'_>,
     ) -> Vec<Result<InboxMessage, Error>> {
         let next =
             entries.iter().copied().filter(|it| commitment(it).is_some()).take(LETTERS_AT_ONCE);
@@ -140,7 +145,8 @@ impl Post {
         let check =
             async |(entry, (mut message, returned)): (&Entry, (InboxMessage, Option<Returned>))| {
                 if let Some(returned) = returned.filter(|_| message.problem.is_none()) {
-                    message.problem = self.doubt(entry, returned).await?.map(str::to_owned);
+                    message.problem =
+                        self.doubt(entry, returned, patience).await?.map(str::to_owned);
                 }
                 Ok(message)
             };

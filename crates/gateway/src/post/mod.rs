@@ -7,6 +7,7 @@ mod id;
 mod letters;
 mod listing;
 mod past;
+mod patience;
 mod recent;
 mod returns;
 

@@ -1,24 +1,19 @@
 //! Holds a return that the account has received to the payment that it names. The chain checks nothing of
 //! that, so anyone can send one.
 
-use std::time::Duration;
-
 use keyturn_chain::{Details, Entry, Hold, Outcome, Pledge, Reference, Role};
 use keyturn_client::{Error, Record, Search};
 use keyturn_iso20022::{Return, Returned};
 use keyturn_payments::{Found, find};
-use tokio::time::timeout;
 
 use super::Post;
+use super::patience::Patience;
 
-/// How long a search of the statement may hold up the inbox.
-const PATIENCE: Duration = Duration::from_secs(5);
 const UNPAID: &str = "no node shows that this account has made the payment that it returns";
 const ANOTHERS: &str = "its sender is not the account that got the payment";
 const TOO_MUCH: &str = "it returns more than was paid";
 const SECOND: &str = "the payment was returned before";
-const UNCHECKED: &str =
-    "the nodes have not given the blocks that would show it to be a true return";
+const UNCHECKED: &str = "it is unchecked, since the nodes have not given the blocks that would show it to be a true return";
 
 impl Post {
     /// Why the return that `entry` is of may not be believed. Its money has come in any case.
@@ -26,8 +21,9 @@ impl Post {
         &self,
         entry: &Entry,
         it: Returned,
+        patience: &Patience<'_>,
     ) -> Result<Option<&'static str>, Error> {
-        match Box::pin(self.check_return(entry, it)).await {
+        match Box::pin(self.check_return(entry, it, patience)).await {
             Err(error) if error.is_pruned() => Ok(Some(UNCHECKED)),
             doubt => doubt,
         }
@@ -37,6 +33,7 @@ impl Post {
         &self,
         entry: &Entry,
         it: Returned,
+        patience: &Patience<'_>,
     ) -> Result<Option<&'static str>, Error> {
         let (Returned { reference, created, amount }, from) = (it, entry.counterparty);
         let attempt = |number| Reference::of_return(self.account, reference, created, number);
@@ -55,7 +52,10 @@ impl Post {
         if is_shown && is_first {
             return Ok(None);
         }
-        let Some(payment) = self.own_order(it).await? else { return Ok(Some(UNPAID)) };
+        let payment = match self.own_order(it, patience).await? {
+            Ok(payment) => payment,
+            Err(doubt) => return Ok(Some(doubt)),
+        };
         if !is_shown && let Some(doubt) = self.compare(entry, payment).await? {
             return Ok(Some(doubt));
         } else if is_first {
@@ -67,9 +67,9 @@ impl Post {
                 && (it.height, it.position) < (entry.height, entry.position)
                 && attempts.contains(&it.reference)
         };
-        match timeout(PATIENCE, self.newest(payment.height..=entry.height, is_earlier)).await {
-            Ok(earlier) => Ok(earlier?.map(|_| SECOND)),
-            Err(_) => Ok(Some(UNCHECKED)),
+        match patience.allow(self.newest(payment.height..=entry.height, is_earlier)).await? {
+            Some(earlier) => Ok(earlier?.map(|_| SECOND)),
+            None => Ok(Some(UNCHECKED)),
         }
     }
 
@@ -77,18 +77,27 @@ impl Post {
         matches!(self.end_so_far(hold).await, Ok(Some(end)) if end.outcome == Outcome::Settled)
     }
 
-    async fn own_order(&self, it: Returned) -> Result<Option<Record>, Error> {
+    /// The order that `it` names, or why there is none to show.
+    async fn own_order(
+        &self,
+        it: Returned,
+        patience: &Patience<'_>,
+    ) -> Result<Result<Record, &'static str>, Error> {
         if it.created.is_none() {
             let mut found = None;
             let note = |it: keyturn_chain::LogProof| found = Some(Record::logged(&it.entry));
             self.light.log_entries(self.account, &[it.reference], note).await?;
-            return Ok(found);
+            return Ok(found.ok_or(UNPAID));
         }
-        // Its sender chooses the time, so no failure of this search may stop the inbox.
         let (text, search) = (it.reference.into(), Search::since(Default::default()));
-        let found =
-            timeout(PATIENCE, find(&self.light, self.account, (&text, it.created), &search)).await;
-        Ok(if let Ok(Ok(Found::Outcome(record, _))) = found { Some(record) } else { None })
+        let found = Box::pin(find(&self.light, self.account, (&text, it.created), &search));
+        match patience.allow(found).await? {
+            Some(Ok(Found::Outcome(record, _))) => Ok(Ok(record)),
+            Some(Ok(_) | Err(Error::Unfit(_))) => Ok(Err(UNPAID)),
+            Some(Err(error)) if error.is_unproved() || error.is_transient() => Err(error),
+            // Its sender chooses the time, so only a fault of the nodes may stop the inbox.
+            Some(Err(_)) | None => Ok(Err(UNCHECKED)),
+        }
     }
 
     /// How the return `entry` does not fit the order `payment`.

@@ -59,10 +59,13 @@ fn a_message_of_any_kind_is_taken_only_alone_and_in_a_plain_envelope() {
         for text in [
             body.clone(),
             headed(&format!("<MsgDefIdr>{kind}.001.08</MsgDefIdr><CpyDplct>DUPL</CpyDplct>")),
+            headed(&format!("<MsgDefIdr>{}.001.08</MsgDefIdr>", kind.to_uppercase())),
             headed("<Rltd><MsgDefIdr>pain.013</MsgDefIdr><CpyDplct>COPY</CpyDplct></Rltd>"),
         ] {
             assert!(is_taken(&text), "{text}");
         }
+        let named = format!("<E><Hdr><OrgnlSndr>S</OrgnlSndr></Hdr>{body}</E>");
+        assert_eq!(is_taken(&named), kind != "pacs.008", "{named}");
         let others =
             every_kind().into_iter().flat_map(|it| [it.1.clone() + &body, body.clone() + &it.1]);
         let wrong = [

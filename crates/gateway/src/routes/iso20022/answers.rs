@@ -105,7 +105,9 @@ impl App {
             |problem| Err(Refusal::malformed(format_args!("{id} cannot be accepted: {problem}")));
         let is_anothers = |reader: &Reader| {
             let (directory, from) = (&reader.known.roll.directory, &named.entry.counterparty);
-            gist.as_ref().is_ok_and(|it| directory.is_anothers(from, &it.senders))
+            gist.as_ref().is_ok_and(|it| {
+                directory.is_anothers(from, &it.senders) || directory.has_left(from, &it.senders)
+            })
         };
         // Its sender's agent may only just have moved to that account.
         let newer = match is_anothers(reader) {
@@ -122,8 +124,7 @@ impl App {
                 return refuse("the register gives its sending agent to another account");
             }
         }
-        let verdict = self.verdict_on_resend(&named.entry, reader).await?.unwrap_or(answer.verdict);
-        Ok((named, verdict))
+        Ok((named, answer.verdict))
     }
 
     /// The hold's final status, which an earlier answer or its expiry may have given it.

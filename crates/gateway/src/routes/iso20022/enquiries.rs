@@ -106,10 +106,7 @@ impl App {
                 Err(self.conflict(first, reference, DIFFERS).await)
             }
             (Asked::Own, &[(reference, first)]) => {
-                let status = self.own_status(reference, first, amount, reader).await?;
-                self.require_final([(&status, (reference, first))], directory)
-                    .await
-                    .map(|()| status)
+                self.own_status(reference, first, amount, reader).await
             }
             (Asked::Own, _) => {
                 Err(Refusal::malformed("several agents have used its TxId, so give DbtrAgt"))

@@ -86,7 +86,6 @@ impl App {
                 |((it, first), is_marked)| self.status(it, first, is_marked, (receipts, until)),
             );
         let (statuses, message) = (try_join_all(statuses).await?, request.message.clone());
-        self.require_final(statuses.iter().zip(ended.1), &last.roll.directory).await?;
         request.size.run(move || Ok(message.report(&statuses, rand::random(), now_ms()))).await
     }
 

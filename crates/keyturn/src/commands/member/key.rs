@@ -71,9 +71,12 @@ impl Args {
             .is_some_and(|it| (it.secret, it.key.as_ref()) == (fingerprint, Some(&key)));
         let sends = !self.no_publish && !is_known;
         let report = if sends {
+            // An earlier secret may have been in use, though the register has none.
+            let is_made = change == Change::Made && self.acting.sending.reference.is_none();
+            let may_replace = mailbox.is_none() && (self.lost || is_made);
             let replaces = mailbox.map(|it| it.secret).filter(|it| *it != fingerprint);
             let publication = Publication { secret: fingerprint, key: key.clone(), replaces };
-            if replaces.is_some() {
+            if replaces.is_some() || may_replace {
                 self.name_change()?;
             }
             let sent =

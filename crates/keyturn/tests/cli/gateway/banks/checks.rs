@@ -70,7 +70,7 @@ impl Town {
     }
 
     /// Leaves `bank1` too little for a return while `work` runs.
-    fn while_poor<T>(&self, work: impl FnOnce() -> T) -> T {
+    pub(super) fn while_poor<T>(&self, work: impl FnOnce() -> T) -> T {
         let amount = format!("--amount {} --again", OPENING as i64 + self.paid());
         self.sandbox.ok(&format!("transfer --from net/bank1 --to test:9 {amount}"));
         let result = work();
@@ -198,6 +198,29 @@ fn a_rejected_return_is_not_paid_once_its_banks_secret_is_replaced() {
 }
 
 #[test]
+fn a_rejected_return_is_not_paid_after_the_loss_of_a_secret_that_the_register_lacks() {
+    let town = Town::closed();
+    let (sandbox, alder) = (&town.sandbox, town.gateway(0, ""));
+    for (number, option) in [(1, "--lost"), (2, "")] {
+        let (name, bic) = (format!("keyless{number}"), format!("MUTEDE0{number}"));
+        sandbox.ok(&format!("account new {name}"));
+        sandbox.ok(&format!("account open {name} --from test:0 --amount 1"));
+        sandbox.ok(&format!("member add {name} --agent {bic} --from test:0"));
+        sandbox.ok(&format!("member key --from {name} --no-publish"));
+        let gateway = Gateway::start(sandbox, &format!("--from {name}"));
+        let bank = Bank { gateway, cursor: Mutex::default() }.caught_up();
+        assert_eq!(alder.send(&transfer(number).replace("BANKDE01", &bic)), "ACSC");
+        let xml = repayment("R", &about(&bank.receive::<1>()[0]["id"]), "12.50", "");
+        sandbox.ok(&format!("transfer --from {name} --to test:9 --amount 1000 --again"));
+        assert_eq!(bank.send(&xml), "RJCT AM04");
+        sandbox.ok(&format!("transfer --from test:9 --to {name} --amount 1000 --again"));
+        std::fs::remove_file(sandbox.path(&format!("{name}/member.secret"))).unwrap();
+        sandbox.ok(&format!("member key --from {name} {option}"));
+        assert_eq!(first_outcome(bank.post(&xml)), "rejected");
+    }
+}
+
+#[test]
 #[ignore = "needs release 0.5.0, in KEYTURN_RELEASE_0_5"]
 fn release_0_5_reads_a_return_with_no_id_and_its_own_are_recognised() {
     let town = Town::closed();
@@ -235,6 +258,29 @@ fn known_limit_a_rejected_return_stays_unpaid_after_release_0_5_has_replaced_the
     assert!(town.old("member key --from net/bank1 --lost").output().unwrap().status.success());
     birch.post(&xml);
     assert_eq!(town.paid(), 1250, "it is paid");
+}
+
+#[test]
+#[should_panic(expected = "it is paid")]
+fn known_limit_a_rejected_return_stays_unpaid_after_a_new_secret_is_made_with_no_publish() {
+    let town = Town::closed();
+    let sandbox = &town.sandbox;
+    sandbox.ok("account new keyless");
+    sandbox.ok("account open keyless --from test:0 --amount 1");
+    sandbox.ok("member add keyless --agent MUTEDEFF --from test:0");
+    let start = || {
+        sandbox.ok("member key --from keyless --no-publish");
+        Bank { gateway: Gateway::start(sandbox, "--from keyless"), cursor: Mutex::default() }
+    };
+    let bank = start().caught_up();
+    assert_eq!(town.gateway(0, "").send(&transfer(1).replace("BANKDE01", "MUTEDEFF")), "ACSC");
+    let xml = repayment("R", &about(&bank.receive::<1>()[0]["id"]), "12.50", "");
+    sandbox.ok("transfer --from keyless --to test:9 --amount 1000 --again");
+    assert_eq!(bank.send(&xml), "RJCT AM04");
+    sandbox.ok("transfer --from test:9 --to keyless --amount 1000 --again");
+    std::fs::remove_file(sandbox.path("keyless/member.secret")).unwrap();
+    let (_, answer) = start().post(&xml);
+    assert!(!answer.to_string().contains("ACSC"), "it is paid");
 }
 
 /// Has a bank's own program return so many cents of `bank0`'s transaction `number`, and gives its problem.
@@ -368,6 +414,8 @@ fn a_status_request_about_a_return_or_another_amount_gets_no_status_of_the_payme
             refused(400, "malformed", birch.post(&enquiry(&names.replace("pacs.008", other))));
         }
     }
+    let passed_on = uetr(1) + &agent("InstgAgt", "BANKDE01") + &details("EUR 12.50", "BANKDE00");
+    assert_eq!(alder.send(&enquiry(&passed_on)), "ACSC");
     for amount in ["USD 12.50", "EUR 12.505"] {
         let asked = enquiry(&(uetr(1) + &details(amount, "BANKDE00")));
         assert_eq!(first_outcome(alder.post(&asked)), "settled");

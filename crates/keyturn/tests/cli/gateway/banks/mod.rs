@@ -7,6 +7,7 @@ mod drawn;
 mod hostile;
 mod moving;
 mod returns;
+mod searches;
 mod transfers;
 
 use std::io::Write;
