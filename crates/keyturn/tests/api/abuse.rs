@@ -53,7 +53,9 @@ async fn uploads_that_stall_just_short_of_their_end_are_evicted() {
         socket
     };
     let _sockets = join_all((0..200).map(stall)).await;
-    assert!(net.metric(0, "keyturn_http_evictions_total").await > 0.0);
+    // A write ends once the kernel has the bytes, which the node may have yet to read.
+    let evictions = async || net.metric(0, "keyturn_http_evictions_total").await;
+    until("an eviction", async || (evictions().await > 0.0).then_some(())).await;
     assert_still_serving(&net).await;
 }
 

@@ -128,25 +128,26 @@ fn a_damaged_snapshot_is_shown_and_is_mended_from_another_archive() {
     until("it has the genesis accounts", || {
         objects::objects(&sandbox, "history", "snapshots", 0).len() > 1
     });
-    // The node has no snapshot of this height, as it has none of old ones.
-    let fifth = ask(async { Ok(node.get::<Value>("/v1/blocks/5", &()).await?) }).unwrap();
-    let fifth = format!("{:012}-{}", 5, fifth["hash"].as_str().unwrap());
+    load_until_a_snapshot(&sandbox, &net);
     let genesis = format!("{:012}-{}", 0, net.genesis().unwrap().hash());
     let manifest = |archive, block| format!("{archive}/manifests/{block}.snapshots");
-    copy(&sandbox, &format!("history/parts/{genesis}"), &format!("history/parts/{fifth}"));
-    copy(&sandbox, &manifest("history", &genesis), &manifest("history", &fifth));
-    let object = sandbox.path(&manifest("history", &fifth));
+    let object = sandbox.path(&manifest("history", &genesis));
     let bytes = fs::read(&object).unwrap();
+    let (own, away) =
+        (net.home(0).data_dir().join("snapshots/000000000000.snapshots"), sandbox.path("away"));
     restart_with(&sandbox, &net, |_| {
         copy(&sandbox, "history", "replica");
         spoil(&object);
+        // The node then lacks this snapshot, as it lacks all old ones.
+        fs::rename(&own, &away).unwrap();
     });
-    await_status(&node, "it shows the damage", is_troubled("snapshot at height 5"));
+    await_status(&node, "it shows the damage", is_troubled("snapshot at height 0"));
     restart_with(&sandbox, &net, |config| {
         config.mend_from = vec!["../../replica".parse().unwrap()]
     });
     await_status(&node, "it is mended", |now| now.archive_trouble.is_none());
     assert_eq!(fs::read(&object).unwrap(), bytes);
+    restart_with(&sandbox, &net, |_| fs::rename(&away, &own).unwrap());
 
     let (first, export) = (
         sandbox.path(&manifest("export", &genesis)),
