@@ -8,8 +8,8 @@ from hashlib import sha256
 
 import pytest
 
-from keyturn import Conflict, Payment, Reason, Wallet, respelling
-from local_network import REPOSITORY, LocalNetwork
+from keyturn import Conflict, NodeError, Payment, Reason, Wallet, respelling
+from local_network import REPOSITORY, Gone, LocalNetwork
 
 CASES = json.loads((REPOSITORY / "golden/names.json").read_bytes())
 RIGHT = "CUSTOMERXXX/7"
@@ -43,7 +43,7 @@ class Made:
         if self.is_paid:
             draft = drafted(client, wallet, shop, self.name, self.created)
             self.cancellation = client.sign_draft(client.draft_cancel(draft), wallet)
-        self.order = self.send(hashed(case["first"])).order
+        self.order, self.withdrawals = self.send(hashed(case["first"])).order, []
 
     def send(self, name, more=0):
         client, wallet, created = self.client, self.wallet, self.created
@@ -60,7 +60,9 @@ class Made:
         with pytest.raises(Conflict) as conflict:
             self.send(name, more=1)
         assert conflict.value.first.order == self.order, self.case
-        assert [it.order for it in client.look_up(wallet.account, name)] == [self.order], self.case
+        first, *later = client.look_up(wallet.account, name)
+        assert first.order == self.order, self.case
+        assert [it.reason for it in later] in ([], self.withdrawals), self.case
         if self.is_paid:
             rows = [Payment(self.shop, 5, name, created=self.created)]
             assert client.pay_many(wallet, rows)[0].order == self.order, self.case
@@ -69,6 +71,7 @@ class Made:
             with pytest.raises(Conflict) as conflict:
                 client.cancel(wallet, name, self.created)
             assert conflict.value.first.order == self.order, self.case
+            self.withdrawals = [Reason.CANCELLED]
 
     def is_not_withdrawn(self):
         (result,) = self.client.submit_draft(self.cancellation)
@@ -118,7 +121,39 @@ def test_a_misspelt_text_withdraws_its_old_draft_and_its_right_spelling(
         assert client.cancel(wallet, "Customer/7", created).reason is Reason.CANCELLED
     for draft in signed:
         # These are the bare orders, which any program can send.
-        with pytest.raises(Conflict) as conflict:
-            client.submit(draft.transfers()[0])
-        assert conflict.value.cancelled
+        require_withdrawn(client, draft)
     assert client.account(wallet.account).balance == before
+
+
+def require_withdrawn(client, draft):
+    with pytest.raises(Conflict) as conflict:
+        client.submit(draft.transfers()[0])
+    assert conflict.value.cancelled
+
+
+@pytest.mark.parametrize("kind", ["bank", "dated"])
+def test_an_old_draft_is_withdrawn_though_its_right_spelling_is_paid(client, shop, request, kind):
+    wallet = request.getfixturevalue(kind)
+    created = datetime.now(UTC) if kind == "dated" else None
+    draft = client.sign_draft(drafted(client, wallet, shop, "Customer/7", created), wallet)
+    paid = client.pay(wallet, shop, 5, RIGHT, created=created)
+    for _ in range(2):
+        with pytest.raises(Conflict) as conflict:
+            client.cancel(wallet, "Customer/7", created)
+        assert conflict.value.first.order == paid.order
+    require_withdrawn(client, draft)
+
+
+@pytest.mark.parametrize("name", [RIGHT, "INV-1"])
+def test_a_dated_draft_is_withdrawn_though_its_other_names_are_pruned(
+    network, client, dated, shop, name
+):
+    created = datetime.now(UTC)
+    first = client.pay(dated, shop, 5, "FIRST", created=created)
+    draft = client.sign_draft(drafted(client, dated, shop, name, created), dated)
+    with (
+        network.client(remember=False, transport=Gone(first.height + 1)) as other,
+        pytest.raises(NodeError, match=r"^pruned.*can take effect any more"),
+    ):
+        other.cancel(dated, name, created)
+    require_withdrawn(client, draft)

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 from .details import Details
 from .drafts import Draft
+from .errors import NodeError
 from .intents import Intent
 from .live import live_account
 from .paying import pay
@@ -23,14 +24,36 @@ def cancel(
     if named.text is None:
         return pay(queries, search, wallet, own)
     account = live_account(queries, wallet.account)
-    if made := search.made_otherwise(account, [named]):
-        return made[own.reference]
+    made, doubt = None, None
+    try:
+        made = search.made_otherwise(account, [named]).get(own.reference)
+    except NodeError as error:
+        if error.code not in ("pruned", "reused"):
+            raise
+        doubt = error
+
+    def send(intent: Intent) -> Result:
+        # As with a drafted one, a gap in the index must not keep it from being sent.
+        has_gap = doubt is not None and doubt.code == "pruned"
+        return pay(queries, search, wallet, replace(intent, is_drafted=has_gap))
+
+    # Whatever the other names have had, a draft under this one could still settle.
+    result = send(own)
+    if made or has_taken_effect(result):
+        return made or result
     first = None
     if right := right_spelling(named.text):
-        first = pay(queries, search, wallet, Intent.of(Cancel(), right, details))
+        first = send(Intent.of(Cancel(), right, details))
         if has_taken_effect(first):
             return first
-    result = pay(queries, search, wallet, own)
+    if doubt and doubt.code == "pruned":
+        raise NodeError(
+            "pruned",
+            "no order under this reference and `created` can take effect any more, but the nodes have "
+            "pruned what would show a payment under another spelling or with another `created`",
+        ) from doubt
+    if doubt:
+        raise doubt
     if not is_claim(account.id, result):
         return result
     return first or search.follow_claims(account, [named], {own.reference: result})[own.reference]

@@ -247,7 +247,7 @@ class Client(TermsCalls):
         """Uses up the reference, so that no order that was signed under it can take effect.
 
         The receipt has the reason `CANCELLED`. It raises `Conflict` if a payment came first, under any
-        spelling of the reference.
+        spelling of the reference, which is used up all the same.
         """
         require_ordinary(reference)
         search, details = self._search(wallet), Details.of(created=created)
