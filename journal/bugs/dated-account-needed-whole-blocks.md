@@ -9,6 +9,9 @@ The tests of that index ran on open networks.
 
 Receipts would show the orders of those blocks, but not that there are no others. A lying node could then hide one, and have its retry paid again.
 
-**Cost.** In a closed network the hole is longer by up to two of the account's blocks. So a second machine may need an archive or the option where an open network would need neither.
+A second tester found that this fix paid twice. With the option, the hole took in blocks that the node still had, so a reference from seconds before was paid again.
+Both clients now ask every node for the account's orders in an accepted hole, and index their receipts. One honest node that has the block on its disk is enough. We did not ask under each new reference instead, since a stored index does not remember its holes.
+
+**Cost.** One receipt for each such order, once. In a closed network the hole is longer by up to two of the account's blocks. So a second machine may need an archive or the option where an open network would need neither.
 
 **Tests.** `a_dated_account_pays_from_a_second_machine_and_no_retry_with_another_time`, and `a_dated_account_goes_past_the_edge_of_pruning_only_if_its_user_says_so` in Rust and in Python.

@@ -10,6 +10,8 @@ If none is shown the transfer, they say `not_permitted`. The command line's own 
 
 Asking with each token alone would also work at nodes of 0.5.0, but takes eight times the requests. At such a node the answer after a restart is now `not_permitted`, until the token is renewed.
 
+A second tester found that Python then remembered a refused pass for 15 s, even once it had the account's new wallet. Another wallet now ends that pause (`test_a_refused_pass_hides_nothing_from_the_accounts_next_wallet`).
+
 **Cost.** A look-up of an unknown id, or of a hold that has ended, takes one request at each node for every eight wallets. A program that polls for a receipt in a closed network gets `not_permitted` where it got `not_found`.
 
 **Tests.** `a_client_finds_what_concerns_any_of_its_wallets_and_calls_nothing_else_absent` and `a_token_that_a_restart_has_ended_is_renewed_though_another_is_new`, in Rust and in Python.

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from keyturn import NodeError, Wallet
+from keyturn import NodeError, Signer, Wallet
 from keyturn.checked_map import CheckedMap
 from local_network import Counter, Gone, LocalNetwork, without_index
 
@@ -81,6 +81,19 @@ def test_a_token_that_a_restart_has_ended_is_renewed_though_another_is_new(netwo
     assert client.receipt(paid).settled
 
 
+def test_a_refused_pass_hides_nothing_from_the_accounts_next_wallet(network, client, tmp_path):
+    payer, shop = wallet_of(network, 50), network.fund(tmp_path / "shop")
+    paid = client.pay(payer, shop.account, 1, "paid").order.id
+    stale = Wallet(shop.signer(shop.keys))
+    client.rekey(shop, Signer.generate("classical"), "REKEY", without_backup=True)
+    with network.client() as own:
+        own.speak_for(wallet_of(network, 51))
+        own.speak_for(stale)
+        assert refusal_of(own.receipt, paid) == "not_permitted"
+        own.speak_for(shop)
+        assert own.receipt(paid).settled
+
+
 def test_a_dated_account_goes_past_the_edge_of_pruning_only_if_its_user_says_so(
     network, client, dated, shop
 ):
@@ -103,7 +116,7 @@ def test_a_dated_account_goes_past_the_edge_of_pruning_only_if_its_user_says_so(
     with network.client(
         remember=False, transport=Edge(kept), allow_pruned_references=True
     ) as other:
-        assert refusal_of(pay, other, "B") == "reused"
+        assert [refusal_of(pay, other, it) for it in "AB"] == ["reused"] * 2
         assert pay(other, "C").settled
 
 

@@ -95,3 +95,16 @@ def said_first_order(reader: Reader, account: bytes, first: int, last: int) -> i
     path = f"/v1/accounts/{account.hex()}/sent?from={first}&to={last}"
     orders = reader.node.get_encoded(path, _Page).orders
     return min([last + 1, *(it.height for it in orders if it.height >= first)])
+
+
+def said_orders(reader: Reader, account: bytes, first: int, last: int) -> list[Own]:
+    """All that the node's disk has at those heights. Unproved."""
+    orders = list[Own]()
+    while first <= last:
+        path = f"/v1/accounts/{account.hex()}/sent?from={first}&to={last}"
+        page = reader.node.get_encoded(path, _Page)
+        goes_on = bool(page.orders) and first <= page.through < last
+        require(goes_on or page.through == last, "a page ends at a wrong height")
+        orders += page.orders
+        first = page.through + 1
+    return orders

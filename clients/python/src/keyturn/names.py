@@ -19,7 +19,7 @@ from .clearing import Accept, Decline, Hold
 from .details import Details
 from .errors import NodeError, Reused, unless_refused
 from .intents import Intent
-from .lacking import said_first_order
+from .lacking import Own, said_first_order, said_orders
 from .marks import place_to_go_on
 from .queries import Queries
 from .reader import Account, Reader
@@ -27,6 +27,7 @@ from .references import OF_TERMS
 from .transfers import Outcome, Pay, Unpaid
 
 T = TypeVar("T")
+_Use = tuple[bytes, Details, Outcome]
 
 _log = logging.getLogger("keyturn")
 _sqlite = forks.Gate("SQLite")
@@ -130,9 +131,10 @@ class UsedNames:
     ) -> None:
         """A page needs the hash before it, so this takes the first kept block with an order whole.
 
-        A closed network shows an account no block, so there the hole reaches to the first page.
+        A closed network shows an account no block, so there the hole reaches to the first page. If the
+        user accepts it, the index still gets the orders in it that nodes list.
         """
-        first, body = mark[0] + 1, None
+        first, body, listed = mark[0] + 1, None, list[_Use]()
         start, all_agree = _first_to_read(queries, account, first, by_orders=True)
         if start <= account.height and (body := _whole_block(queries, start)) is None:
             # A receipt would show an order, but not that its block has no other.
@@ -148,11 +150,13 @@ class UsedNames:
                     "has them, or make a client with `allow_pruned_references` while all nodes answer",
                 )
             _log.warning("the index lacks the pruned references below height %s", start)
+            if body is None:
+                listed = _listed(queries, account, first, start - 1)
         if start > account.height:
-            self._add(account, mark, (), (account.height, account.entries_hash))
+            self._add(account, mark, listed, (account.height, account.entries_hash))
             return
         if body is None:
-            self._add(account, mark, (), (start - 1, None))
+            self._add(account, mark, listed, (start - 1, None))
             return
         orders = ((it.transfer.order, it.outcome) for it in body.transfers)
         uses = [
@@ -167,7 +171,7 @@ class UsedNames:
         self,
         account: Account,
         before: tuple[int, bytes | None],
-        uses: Sequence[tuple[bytes, Details, Outcome]],
+        uses: Sequence[_Use],
         after: tuple[int, bytes | None],
     ) -> None:
         def add(db: CheckedMap) -> None:
@@ -212,6 +216,27 @@ def _whole_block(queries: Queries, height: int) -> Body | None:
         if error.code != "not_permitted" or not queries.trust.is_closed:
             raise
     return None
+
+
+def _listed(queries: Queries, account: Account, first: int, last: int) -> list[_Use]:
+    """Each order at those heights that any node lists, from its receipt. All nodes must answer."""
+
+    def ask(reader: Reader) -> list[Own]:
+        with unless_refused("pruned"):
+            return said_orders(reader, account.id, first, last)
+        return []
+
+    lists = queries.ask_each(ask, queries.deadline())
+    if len(lists) < queries.nodes.count:
+        raise NodeError("pruned", "a node has not listed the orders that it has kept; try again")
+    # The chain has ordered an expiry, and not the account.
+    own = (it for each in lists.values() for it in each if it.outcome.hold is not Unpaid.EXPIRED)
+    receipts = map(queries.receipt, {it.transfer for it in own})
+    return [
+        (it.order.reference, it.order.details, it.outcome)
+        for it in receipts
+        if it.order.sender == account.id
+    ]
 
 
 def _first_to_read(

@@ -76,6 +76,11 @@ class Passes:
         known = self._holders.pop(wallet.account, None)
         grant = grant or (known.grant if known else None)
         self._holders[wallet.account] = _Holder(wallet.each_signer, grant=grant)
+        if known and known.signers != wallet.each_signer:
+            # A node that has refused another wallet's pass may take this one's.
+            for key, (token, _) in self._tokens.copy().items():
+                if key[1] == wallet.account and not token:
+                    self._tokens[key] = "", 0.0
 
     def add_file(self, path: Path, passphrase: str | None) -> None:
         """Takes a reader's directory, or a file from `keyturn pass new`."""

@@ -51,6 +51,7 @@ fn a_dated_account_goes_past_the_edge_of_pruning_only_if_its_user_says_so() {
     let pruned = Relay::new(api(&net, 0), "statement", Fault::PrunedBelow(paid + 1));
     let pay = |reference| format!("{} --node {}", transfer(reference), pruned.url);
     sandbox.fails("pruned", &pay("A"));
+    sandbox.fails("reused", &format!("{} --allow-pruned-references", pay("A")));
     sandbox.ok(&format!("{} --allow-pruned-references", pay("B")));
     wait_blocks(&net, 0, 45);
     sandbox.fails("reused", &pay("B"));

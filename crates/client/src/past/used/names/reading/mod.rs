@@ -1,5 +1,6 @@
 //! Reads an account's statement into its index, around what nodes have pruned.
 
+mod listed;
 mod rewinding;
 
 use keyturn_chain::{AccountKind, Entry, Height};
@@ -185,9 +186,10 @@ impl UsedNames {
         if !may_have_ordered(from, last) {
             return Ok(());
         }
-        // A receipt would show an order, but not that its block has no other.
+        // A receipt shows an order, but not that its block has no other. So this stays a hole.
         if !self.light.sees_everything() {
-            return self.skip_through(last);
+            self.skip_through(last)?;
+            return Box::pin(self.read_listed(from, last)).await;
         }
         let read = |height| async move { self.light.commits(height, true).next().await.map(drop) };
         let mut next = first_kept(from.back(1), last, read).await?.map_or(last.next(), |it| it.0);
