@@ -198,9 +198,9 @@ fn a_trimmed_reference_finds_what_release_0_1_paid_from_a_column_of_any_width() 
     write(&sandbox, "to,amount,reference\nTO,1,NEW\nTO,1,INV-1\nTO,1,INV-2\nTO,1,INV-3\n");
     assert_eq!(sandbox.ok("payment draft day.csv --from bank --out draft")["rows"], 1);
     shell(&sandbox, "sed -i s/NEW/INV-3/ draft");
-    for (code, option) in [("exists", ""), ("unchecked", "--offline")] {
-        sandbox.fails(code, &format!("payment sign draft --from bank --out x {option}"));
-    }
+    sandbox.fails("exists", "payment sign draft --from bank --out x");
+    let refusal = sandbox.fails("unchecked", "payment sign draft --from bank --out x --offline");
+    assert!(refusal.contains("has used the reference"), "{refusal}");
     assert_eq!(sandbox.ok(PAY)["earlier"], 3);
     assert_eq!(balance(&sandbox), 996);
 }
