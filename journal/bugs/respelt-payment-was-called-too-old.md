@@ -6,6 +6,8 @@
 
 **Fix.** [The names come before every other check](../the-names-of-a-payment.md#the-design).
 
+A second tester found that a repeat still said `rejected` if the right spelling had been rejected with the same `created`, since the chain was left to answer a true repeat. Now the statement is searched whenever another spelling has that `created`.
+
 **Cost.** A transaction's claim waits for that search.
 
-**Test.** `every_route_of_a_dated_account_sees_the_same_names`.
+**Tests.** `every_route_of_a_dated_account_sees_the_same_names` and `a_rejection_hides_no_dated_payment_under_another_spelling_from_a_repeat`.

@@ -424,7 +424,7 @@ impl Run<'_> {
                 (Wait::LastUse, true) => self.set(place, State::Waiting(Wait::Holder)),
                 (Wait::LastUse, false) => self.refuse(place, Error::TooOld),
                 // Another spelling has its `created`, so it may well be paid, and only the statement can tell.
-                (_, true) if alike.binary_search(&place).is_ok() => {
+                _ if alike.binary_search(&place).is_ok() => {
                     self.doubt(place, Doubt::Unindexed(Error::NoStatement));
                 }
                 (_, true) => self.doubt(place, Doubt::Redated),

@@ -191,6 +191,25 @@ fn every_route_of_a_dated_account_sees_the_same_names() {
 }
 
 #[test]
+fn a_rejection_hides_no_dated_payment_under_another_spelling_from_a_repeat() {
+    let sandbox = Sandbox::new();
+    let _net = sandbox.network(&at_version(6, quick(1)));
+    sandbox.ok("account new bank --suite classical --dated");
+    sandbox.ok("account open bank --from test:0 --amount 10");
+    let now = sandbox.ok("account show bank")["time"].as_i64().unwrap();
+    let created = jiff::Timestamp::from_millisecond(now).unwrap();
+    let pay = |name: &str| {
+        let payment = format!("--amount 100 --reference {name} --created {created}");
+        sandbox.run(&format!("transfer --from bank --to test:1 {payment}")).1
+    };
+    assert_eq!(pay("SUPPLIERXXX/1")["outcome"], "rejected");
+    sandbox.ok("transfer --from test:0 --to bank --amount 1000");
+    let paid = pay(&hashed("Supplier/1"));
+    assert_eq!(paid["outcome"], "settled");
+    assert_eq!(pay("SUPPLIERXXX/1")["id"], paid["id"]);
+}
+
+#[test]
 fn an_old_draft_that_settles_long_after_the_raise_is_not_paid_again() {
     let (sandbox, net) = with_bank(&at_version(6, short_window(1)));
     let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
