@@ -48,6 +48,24 @@ def test_a_holder_with_a_hidden_account_joins_only_with_its_own_proof(network, b
     network.run("account", "open", boards["fay"].directory, "--from", bank.directory, "--amount=5")
 
 
+def test_a_lower_threshold_needs_the_proof_of_each_holder_that_stays(network, bank, tmp_path):
+    ann, dee = Wallet.create(tmp_path / "ann"), network.fund(tmp_path / "dee", "hybrid")
+    treasury, board = (
+        Wallet.create_joint(tmp_path / f"by-{it}", it, [ann.keys, dee.keys]) for it in (2, 1)
+    )
+    passes = ("--as", bank.directory, "--as", dee.directory)
+    network.run(
+        "account", "open", treasury.directory, "--from", bank.directory, "--amount=5", *passes
+    )
+    network.run("account", "rekey", dee.directory, "--suite=hybrid", "--without-backup")
+
+    words = ["--from", treasury.directory, "--new-keys", board.directory, "--as", ann.directory]
+    assert "replaced" in network.attempt("payment", "draft", *words, "--out", tmp_path / "d").stdout
+    with network.client() as client, pytest.raises(KeyFileError, match="replaced"):
+        client.speak_for(ann)
+        client.draft_rekey(treasury, board.keys)
+
+
 def test_a_claim_waits_while_it_would_set_a_thiefs_hold_free(network, bank, tmp_path):
     def issuer(*words):
         network.run("account", words[0], bank.directory, *words[1:], "--from=test:0")
@@ -66,12 +84,14 @@ def test_a_claim_waits_while_it_would_set_a_thiefs_hold_free(network, bank, tmp_
     network.enact("--grant-keys", grants)
 
     claim = ("account", "claim", bank.directory, "--grant-keys", grants)
+    assert "7 in open holds" in network.attempt(*claim, "--with-open-holds").stdout
+    # The account needs its debits reinstated, which would set the hold free.
+    issuer("suspend", "--only=debits")
     assert "7 in open holds" in network.attempt(*claim).stdout
     signer = Signer.load(*bank.directory.glob("keys/ml-dsa-65.*.key"))
     with network.client() as client, pytest.raises(Invalid, match="7 in open holds"):
         client.claim(Wallet.load(bank.directory), signer, grants, "CLAIM")
-    issuer("suspend", "--only=debits")
-    network.run(*claim)
+    network.run(*claim, "--with-open-holds")
     assert network.attempt("hold", "accept", hold["id"], "--from=test:9").returncode == 1
     assert (
         network.run("member", "key", "--from", bank.directory, "--no-publish")["message_key"]

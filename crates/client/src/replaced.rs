@@ -28,10 +28,11 @@ pub async fn require_unreplaced(light: &Light, owner: &Owner) -> Result<()> {
 }
 
 impl Light {
-    /// As [`require_unreplaced`], for an account that has the holders `present`. Those gain nothing, so
-    /// a closed network need not show their own accounts.
-    pub async fn require_fit_to_hold(&self, owner: &Owner, present: &[Keys]) -> Result<()> {
-        self.require_unreplaced_beside(owner, present, None).await
+    /// As [`require_unreplaced`], for an account that the `present` owner hands over. Its holders gain
+    /// nothing unless fewer must sign, so a closed network then need not show their own accounts.
+    pub async fn require_fit_to_hold(&self, owner: &Owner, present: Option<&Owner>) -> Result<()> {
+        let spared = present.filter(|it| it.threshold() <= owner.threshold());
+        self.require_unreplaced_beside(owner, spared.map_or(&[], Owner::holders), None).await
     }
 
     /// As [`require_unreplaced`], for the opening of `account` with `keys`.
@@ -42,9 +43,16 @@ impl Light {
         }
         match self.require_unreplaced_beside(keys, &[], Some(account)).await {
             // An account that exists gets nothing new by an opening, which may be a repeat.
-            Err(_) if self.account(account).await.is_ok() => Ok(()),
+            Err(_) if self.is_surely_open(account).await => Ok(()),
             checked => checked,
         }
+    }
+
+    /// Whether `account` is proved to exist. A closed network proves that to no opener, so there the
+    /// nodes must agree on it.
+    pub async fn is_surely_open(&self, account: AccountId) -> bool {
+        self.account(account).await.is_ok()
+            || self.is_closed() && self.is_agreed_to_exist(account).await
     }
 
     async fn require_unreplaced_beside(
@@ -72,8 +80,8 @@ impl Light {
                 Err(error) if !(self.is_closed() && error.is_not_permitted()) => Err(error),
                 Err(_) if are_all_in(present) => Ok(()),
                 Err(_) => Err(refusal(format!(
-                    "a new holder has the account {id}, and the closed network hides whether that has \
-                     replaced these keys. Have the holder make a new wallet, or add its pass with --as"
+                    "a holder who gains power has the account {id}, and the closed network hides whether \
+                     that has replaced these keys. Have the holder make a new wallet, or add its pass with --as"
                 ))),
             }
         };

@@ -5,13 +5,14 @@ use keyturn_chain::{Account, Amount};
 use crate::{Error, Result};
 
 /// A claim ends a lock, which is all that keeps a thief's holds from being accepted. A locked account
-/// makes no new ones, so this cannot be outrun.
+/// makes no new ones, so this cannot be outrun. Stopped debits are no remedy, since the owner needs
+/// them reinstated.
 pub fn require_claimable(Account { standing, .. }: &Account) -> Result<()> {
     let held = standing.held();
-    if standing.is_locked() && held > Amount(0) && !standing.suspension().stops_debits() {
+    if standing.is_locked() && held > Amount(0) {
         return Err(Error::Refused(format!(
             "the account has {held} in open holds, which could be accepted once the claim ends its lock. \
-             Have the issuer stop its debits first, or wait until those holds have ended"
+             Wait until those holds have ended"
         )));
     }
     Ok(())

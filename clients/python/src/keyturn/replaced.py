@@ -6,7 +6,6 @@ from functools import partial
 from itertools import chain, product
 
 from .accounts import Role
-from .clearing import Suspension
 from .deadline import Deadline
 from .errors import Invalid, KeyFileError, NodeError, Timeout, require, unless_refused
 from .keys import Keys, PublicKey
@@ -48,15 +47,15 @@ def check_fit(
     """Refuses keys that could leave a thief something.
 
     A claim gives every holder new power. It also ends a lock, which is all that keeps a thief's
-    holds from being accepted.
+    holds from being accepted. A lower threshold gives new power to the holders that stay.
     """
-    stops_debits = account.suspension in (Suspension.DEBITS, Suspension.BOTH)
     require(
-        not (is_claim and account.locked and account.held) or stops_debits,
+        not (is_claim and account.locked and account.held),
         f"the account has {account.held} in open holds, which could be accepted once the claim ends "
-        "its lock. Have the issuer stop its debits first, or wait until those holds have ended",
+        "its lock. Wait until those holds have ended",
     )
-    check_unreplaced(queries, account, keys, is_own, () if is_claim else account.keys.holders)
+    all_gain = is_claim or keys.threshold < account.keys.threshold
+    check_unreplaced(queries, account, keys, is_own, () if all_gain else account.keys.holders)
 
 
 def check_unreplaced(
@@ -84,9 +83,9 @@ def check_unreplaced(
             if all(holder in present for holder in holders):
                 return
             raise KeyFileError(
-                f"a new holder has the account {first.account.hex()}, and the closed network hides "
-                "whether that has replaced these keys. Have the holder make a new wallet, or speak "
-                "for it too"
+                f"a holder who gains power has the account {first.account.hex()}, and the closed "
+                "network hides whether that has replaced these keys. Have the holder make a new "
+                "wallet, or speak for it too"
             ) from error
         if account and any(holder not in account.keys.holders for holder in holders):
             raise _replaced_by(account)

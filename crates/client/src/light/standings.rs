@@ -89,6 +89,13 @@ impl Light {
         Ok(existing)
     }
 
+    /// Whether every node that answers calls `id` an account. One node of several is not believed.
+    pub(crate) async fn is_agreed_to_exist(&self, id: AccountId) -> bool {
+        let (lists, _) = self.lists(&[id]).await;
+        lists.len() >= self.pool().nodes.len().min(2)
+            && lists.iter().all(|it| !it.unknown.contains(&id))
+    }
+
     /// Each node's answer. `None` if one is missing, since that node may be the only honest one.
     async fn lists_of_all(&self, ids: &[AccountId]) -> Option<Vec<Standings>> {
         Some(self.lists(ids).await.0).filter(|lists| lists.len() == self.pool().nodes.len())

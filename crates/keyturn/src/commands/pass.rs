@@ -17,7 +17,7 @@ use crate::source::Roots;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Sign a longer pass into a file, with no network. Whoever has the file reads as its signer does
+    /// Sign a longer pass into a file. Whoever has the file reads as its signer does
     New {
         #[command(flatten)]
         signer: Signer,
@@ -53,11 +53,17 @@ pub struct Signer {
 }
 
 impl Signer {
-    fn holder(&self, of: fn(&As, &Roots) -> Result<Option<Passholder>>) -> Result<Passholder> {
-        let own = of(&self.who, &self.roots)?.ok_or_else(|| failure(USAGE, "give --as"))?;
-        let Some(joint) = &self.joint else { return Ok(own) };
-        let holder = own.holding(joint.id_alone(&self.roots)?);
-        holder.ok_or_else(|| failure(BAD_INPUT, "only a wallet can hold a joint account"))
+    /// For a pass in a file, give a `node` that it names.
+    fn holder(&self, node: Option<&str>) -> Result<Passholder> {
+        let joint = self.joint.as_ref().map(|it| it.id_alone(&self.roots)).transpose()?;
+        let own = match node {
+            Some(node) => self.who.holder_for_a_file(&self.roots, joint, node)?,
+            None => self.who.holder(&self.roots)?,
+        };
+        let own = own.ok_or_else(|| failure(USAGE, "give --as"))?;
+        let Some(joint) = joint else { return Ok(own) };
+        own.holding(joint)
+            .ok_or_else(|| failure(BAD_INPUT, "only a wallet can hold a joint account"))
     }
 }
 
@@ -70,7 +76,7 @@ impl Command {
                 let names = names.iter().map(NodeName::to_string).collect();
                 let (network, until) =
                     (signer.roots.genesis()?.hash(), now_ms() + days * 86_400_000);
-                let holder = signer.holder(As::holder_for_a_file)?;
+                let holder = signer.holder(Some(&nodes[0]))?;
                 if holder.needs_a_node()? {
                     let node = Node::with_passes(&nodes[0], Passes::default(), Some(network))?;
                     block_on(async { Ok(node.fetch_token(&holder).await?) })?;
@@ -90,8 +96,7 @@ impl Command {
                     signer.roots.is_given().then(|| signer.roots.genesis()).transpose()?;
                 let node =
                     Node::with_passes(&node, Passes::default(), genesis.map(|it| it.hash()))?;
-                let token =
-                    block_on(async { Ok(node.fetch_token(&signer.holder(As::holder)?).await?) })?;
+                let token = block_on(async { Ok(node.fetch_token(&signer.holder(None)?).await?) })?;
                 Ok(Report::new(&token, &token.token))
             }
         }

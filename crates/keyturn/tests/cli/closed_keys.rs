@@ -68,6 +68,36 @@ fn a_pass_in_a_file_ends_with_a_rekey_that_was_prepared_before_it() {
 }
 
 #[test]
+fn only_the_accounts_present_keys_sign_a_pass_whatever_a_copy_of_the_wallet_notes() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&closed(quick(1)));
+    sandbox.ok("account new bank --suite lattice");
+    sandbox.ok("account open bank --from test:0 --amount 1000");
+    let prepared = sandbox.ok("account rekey bank --suite lattice --prepare");
+    let (note, aside) = (sandbox.path("bank/prepared"), sandbox.path("note"));
+    let new_pass = |node: &str, out| format!("pass new --as bank --node {node} --out {out}");
+    let read = |pass| format!("account show bank/account.json --as {pass}");
+
+    // A gateway's copy has the new keys, and no note.
+    std::fs::rename(&note, &aside).unwrap();
+    sandbox.ok(&new_pass(&api(&net, 0), "before"));
+    sandbox.ok(&read("before"));
+    std::fs::copy(&aside, &note).unwrap();
+    sandbox.ok(&format!("account rekey bank --keys {}", prepared["keys"].as_str().unwrap()));
+    sandbox.fails("not_permitted", &read("before"));
+
+    // A backup keeps the note for ever.
+    std::fs::copy(&aside, &note).unwrap();
+    sandbox.ok(&new_pass(&api(&net, 0), "after"));
+    sandbox.ok(&read("after"));
+
+    sandbox.ok("localnet down --dir net");
+    sandbox.fails("refused", &new_pass(&api(&net, 0), "offline"));
+    std::fs::remove_file(&note).unwrap();
+    sandbox.ok(&new_pass(&api(&net, 0), "offline"));
+}
+
+#[test]
 fn a_validator_with_more_keys_than_a_link_holds_reads_and_certifies() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&closed(quick(1)));

@@ -81,6 +81,6 @@ pub(super) async fn require_fit(
     if is_claim {
         require_claimable(account)?;
     }
-    let present = if is_claim { &[] } else { account.keys.holders() };
+    let present = (!is_claim).then_some(&account.keys);
     Ok(light.require_fit_to_hold(keys, present).await?)
 }

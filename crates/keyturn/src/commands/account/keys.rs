@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use crate::party::Party;
 use futures_util::FutureExt;
+use keyturn_api::ErrorCode;
 use keyturn_chain::control::Holder;
 use keyturn_chain::{AccountId, Action, Reference, Rekeying};
 use keyturn_client::{
@@ -19,6 +20,7 @@ use serde_json::json;
 
 use super::prepared::{Prepared, await_backup, second_step};
 use crate::commands::interruptible;
+use crate::commands::member::SPREAD;
 use crate::commands::rekeyed::report_change_of_keys;
 use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
 use crate::operator::{grants, signed};
@@ -70,6 +72,10 @@ pub struct Claim {
     /// The list that the proposal was made from
     #[arg(long, value_name = "FILE")]
     grant_keys: PathBuf,
+    /// Do not wait for open holds to end, if the issuer has stopped the account's debits. Those holds
+    /// can be accepted once it reinstates the account
+    #[arg(long)]
+    with_open_holds: bool,
     #[command(flatten)]
     source: Source,
 }
@@ -168,7 +174,11 @@ impl Replace {
                 ));
             }
             if let Some(keys) = &given {
-                keyturn_client::require_unreplaced(&light, keys).await?;
+                match keyturn_client::require_unreplaced(&light, keys).await {
+                    // A frozen account has no pass. A row gives no power, and the claim checks again.
+                    Err(error) if light.is_closed() && is_shut_out(&error) => {}
+                    checked => checked?,
+                }
             }
             Ok(old)
         })?;
@@ -176,6 +186,8 @@ impl Replace {
         let wallet = self.wallet.is_dir().then(|| Wallet::open(&self.wallet)).transpose()?;
         if let Some(wallet) = wallet.filter(|it| it.member_secret_file().exists()) {
             wallet.rotate_message_key()?;
+            let file = wallet.member_secret_file();
+            progress(format_args!("warning: {} has a new message key. {SPREAD}", file.display()));
         }
         let new = match given {
             Some(keys) => keys.fingerprint(),
@@ -209,7 +221,9 @@ impl Claim {
             if account.keys == signer.keys() {
                 return Ok(unchanged(wallet.id));
             }
-            require_claimable(&account)?;
+            if !(self.with_open_holds && account.standing.suspension().stops_debits()) {
+                require_claimable(&account)?;
+            }
             light.require_live().await?;
             send(&light, &wallet, &signer, claim).await
         })
@@ -219,6 +233,10 @@ impl Claim {
 async fn present_signer(light: &Light, account: AccountId, keyring: &Keyring) -> Result<Signer> {
     let payer = Payer::with_current_keys(light, account, keyring).await;
     Ok(payer.map_err(keyturn_payments::Error::of_sender)?.signer)
+}
+
+fn is_shut_out(error: &Error) -> bool {
+    matches!(error.api_code(), Some(ErrorCode::NotPermitted | ErrorCode::Frozen))
 }
 
 fn unchanged(account: AccountId) -> Report {

@@ -166,7 +166,7 @@ impl Open {
             self.from.id(&self.source.roots)?;
             self.source.run("the holders' accounts", async |light| match replaced {
                 // The opening may be a repeat.
-                Some(_) if light.account(id).await.is_ok() => Ok(()),
+                Some(_) if light.is_surely_open(id).await => Ok(()),
                 Some(error) => Err(error.into()),
                 None => Ok(light.require_fit_to_open(id, &keys).await?),
             })?;

@@ -8,6 +8,7 @@ use keyturn_crypto::{MemberSecret, Rule};
 use keyturn_iso20022::secret_changes;
 use serde_json::json;
 
+use super::SPREAD;
 use super::register::register_of;
 use crate::commands::payment::Acting;
 use crate::failure::{BAD_INPUT, Result, failure};
@@ -58,10 +59,9 @@ impl Args {
         let mailbox = if self.no_publish { None } else { self.mailbox()? };
         let Held { secret, file, change } = self.hold(mailbox.as_ref())?;
         let (fingerprint, key) = (secret.fingerprint(), secret.message_key());
-        let spread = "Back it up, and copy it to each machine that runs this account's gateway";
         let place = match (file.as_ref().map(|it| it.display()), change) {
-            (Some(file), Change::Made) => format!("Made {file}. {spread}"),
-            (Some(file), Change::Rotated) => format!("{file} has a new message key. {spread}"),
+            (Some(file), Change::Made) => format!("Made {file}. {SPREAD}"),
+            (Some(file), Change::Rotated) => format!("{file} has a new message key. {SPREAD}"),
             (Some(file), Change::None) => format!("{file} was there, and is kept"),
             (None, _) => "A test account's secret derives from its public seed".to_owned(),
         };

@@ -9,6 +9,9 @@ use keyturn_chain::Amendment;
 use crate::failure::Result;
 use crate::output::Report;
 
+/// What to do with a `member.secret` that has changed.
+pub const SPREAD: &str = "Back it up, and copy it to each machine that runs this account's gateway";
+
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
     /// As an asset's issuer, enter a bank's account in the register under an agent

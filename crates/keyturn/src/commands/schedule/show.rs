@@ -40,6 +40,7 @@ pub async fn report(node: &Node, has_pass: bool) -> Result<Report> {
     Shown {
         view,
         declined,
+        hides_accounts: report.hides_accounts,
         block_ms: blocks.block_ms,
         classical: classical.as_ref(),
         supply: supply.as_ref(),
@@ -86,6 +87,7 @@ struct Shown<'a> {
     view: &'a GovernanceView,
     /// Those whose declines have postponed the pending proposal.
     declined: &'a [ValidatorId],
+    hides_accounts: bool,
     block_ms: u32,
     classical: Option<&'a Exposure>,
     /// `None` if a closed network does not show it.
@@ -187,9 +189,11 @@ impl Shown<'_> {
         let AccountRules { classical, max_accounts, openers } = accounts;
         let (block_ms, bytes) = (blocks.block_ms, blocks.max_block_bytes);
         writeln!(out, "  blocks      every {block_ms} ms, of at most {bytes} bytes")?;
-        let openers = openers
-            .as_ref()
-            .map_or("any account".to_owned(), |ids| format!("{} listed accounts", ids.len()));
+        let openers = match openers {
+            None => "any account".to_owned(),
+            Some(ids) if self.hides_accounts && !ids.is_empty() => "listed accounts".to_owned(),
+            Some(ids) => format!("{} listed accounts", ids.len()),
+        };
         writeln!(out, "  accounts    at most {max_accounts}, opened by {openers}")?;
         if let Some(QuotasView { common_until, count, each, used_up }) = quotas {
             writeln!(
