@@ -49,7 +49,7 @@ def test_a_holder_with_a_hidden_account_joins_only_with_its_own_proof(network, b
 
 
 def test_a_lower_threshold_needs_the_proof_of_each_holder_that_stays(network, bank, tmp_path):
-    ann, dee = Wallet.create(tmp_path / "ann"), network.fund(tmp_path / "dee", "hybrid")
+    ann, dee = Wallet.create(tmp_path / "ann", "hybrid"), network.fund(tmp_path / "dee", "hybrid")
     treasury, board = (
         Wallet.create_joint(tmp_path / f"by-{it}", it, [ann.keys, dee.keys]) for it in (2, 1)
     )
@@ -61,9 +61,10 @@ def test_a_lower_threshold_needs_the_proof_of_each_holder_that_stays(network, ba
 
     words = ["--from", treasury.directory, "--new-keys", board.directory, "--as", ann.directory]
     assert "replaced" in network.attempt("payment", "draft", *words, "--out", tmp_path / "d").stdout
-    with network.client() as client, pytest.raises(KeyFileError, match="replaced"):
+    with network.client() as client:
         client.speak_for(ann)
-        client.draft_rekey(treasury, board.keys)
+        with pytest.raises(KeyFileError, match="replaced"):
+            client.draft_rekey(treasury.account, board.keys)
 
 
 def test_a_claim_waits_while_it_would_set_a_thiefs_hold_free(network, bank, tmp_path):

@@ -261,7 +261,7 @@ fn each_party_does_its_own_business_with_no_pass_but_its_own() {
 
     // One holder reads a joint account, and a draft is paid where no keys are.
     sandbox.ok("account new board --threshold 2 --holder alder birch");
-    sandbox.ok("account open board --from alder --amount 50");
+    sandbox.ok("account open board --from alder --amount 50 --as alder --as birch");
     sandbox.ok("account show board --as birch");
     sandbox.fails("not_permitted", "account show board --as cedar");
     sandbox.ok(&format!("pass new --as alder --joint board --node {} --out pass", api(&net, 0)));
