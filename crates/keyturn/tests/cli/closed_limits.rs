@@ -161,20 +161,6 @@ fn known_limit_a_new_node_shows_its_metrics_to_its_operator_on_a_closed_network(
 }
 
 #[test]
-#[should_panic(expected = "the repeat is refused")]
-fn known_limit_an_opening_is_repeated_after_a_rekey_on_a_closed_network() {
-    let (sandbox, _net) = with_closed_bank();
-    sandbox.ok("account new shop --suite classical");
-    let open = "account open shop --from bank --amount 10 --reference opening";
-    let first = sandbox.ok(open);
-    sandbox.ok("account rekey shop --without-backup --suite lattice");
-    assert_eq!(
-        ok_but_for(&sandbox, ("bad_input", "the repeat is refused"), open)["id"],
-        first["id"]
-    );
-}
-
-#[test]
 #[should_panic(expected = "its own node is shut out")]
 fn known_limit_a_new_machine_asks_for_its_seat_on_a_closed_network() {
     let (sandbox, net) = with_closed_bank();

@@ -42,8 +42,6 @@ pub enum Why {
     WrongClock,
     /// A node that has the default settings shows its metrics to no scraper.
     Scraper,
-    /// An opening cannot be repeated once the opened account has changed its keys.
-    RepeatedOpening,
     /// A validator's new machine cannot follow, or ask for its seat, before it has keys that count.
     NewMachine,
     /// A validator that has missed a late-key window cannot claim its grant at its own node.

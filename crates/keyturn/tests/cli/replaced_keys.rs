@@ -105,7 +105,7 @@ fn one_node_of_two_does_not_hide_a_rekey_while_the_other_restarts() {
 #[test]
 fn an_opening_is_repeated_after_its_wallet_has_rekeyed() {
     let sandbox = Sandbox::new();
-    sandbox.network(&open(Why::RepeatedOpening, quick(1)));
+    sandbox.network(&quick(1));
     sandbox.ok("account new bank --suite classical");
     let open = "account open bank --from test:0 --amount 10 --reference opening";
     let first = sandbox.ok(open);
