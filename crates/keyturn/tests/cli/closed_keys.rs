@@ -80,7 +80,7 @@ fn only_the_accounts_present_keys_sign_a_pass_whatever_a_copy_of_the_wallet_note
 
     // A gateway's copy has the new keys, and no note.
     std::fs::rename(&note, &aside).unwrap();
-    sandbox.ok(&new_pass(&api(&net, 0), "before"));
+    sandbox.ok(&new_pass(api(&net, 0), "before"));
     sandbox.ok(&read("before"));
     std::fs::copy(&aside, &note).unwrap();
     sandbox.ok(&format!("account rekey bank --keys {}", prepared["keys"].as_str().unwrap()));
@@ -88,13 +88,30 @@ fn only_the_accounts_present_keys_sign_a_pass_whatever_a_copy_of_the_wallet_note
 
     // A backup keeps the note for ever.
     std::fs::copy(&aside, &note).unwrap();
-    sandbox.ok(&new_pass(&api(&net, 0), "after"));
+    sandbox.ok(&new_pass(api(&net, 0), "after"));
     sandbox.ok(&read("after"));
 
     sandbox.ok("localnet down --dir net");
-    sandbox.fails("refused", &new_pass(&api(&net, 0), "offline"));
+    sandbox.fails("refused", &new_pass(api(&net, 0), "offline"));
     std::fs::remove_file(&note).unwrap();
-    sandbox.ok(&new_pass(&api(&net, 0), "offline"));
+    sandbox.ok(&new_pass(api(&net, 0), "offline"));
+}
+
+#[test]
+#[should_panic(expected = "the pass outlives the rekey")]
+fn known_limit_a_pass_from_a_gateways_copy_that_reaches_no_node_ends_with_the_rekey() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&closed(quick(1)));
+    sandbox.ok("account new bank --suite lattice");
+    sandbox.ok("account open bank --from test:0 --amount 1000");
+    let prepared = sandbox.ok("account rekey bank --suite lattice --prepare");
+    crate::wallets::shell(&sandbox, "cp -a bank copy; rm copy/prepared");
+    sandbox.ok("localnet down --dir net");
+    sandbox.ok(&format!("pass new --as copy --node {} --out pass", api(&net, 0)));
+    sandbox.ok("localnet up --dir net");
+    sandbox.ok(&format!("account rekey bank --keys {}", prepared["keys"].as_str().unwrap()));
+    let (status, _) = sandbox.run("account show bank/account.json --as pass");
+    assert_ne!(status, 0, "the pass outlives the rekey");
 }
 
 #[test]

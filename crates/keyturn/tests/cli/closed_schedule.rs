@@ -14,7 +14,7 @@ fn a_hidden_list_of_openers_is_not_counted() {
     activation(&sandbox, &net, proposed["proposal"].as_str().unwrap());
     let shown = |pass: &[&str]| {
         let mut command = sandbox.command(sandbox.program());
-        command.args(["schedule", "show", "--node", &api(&net, 0)]).args(pass);
+        command.args(["schedule", "show", "--node", api(&net, 0)]).args(pass);
         String::from_utf8(command.output().unwrap().stdout).unwrap()
     };
     assert!(shown(&[]).contains("opened by listed accounts"));
