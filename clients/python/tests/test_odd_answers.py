@@ -53,6 +53,7 @@ class Archived(httpx.HTTPTransport):
         return httpx.Response(200, headers=response.headers, content=page)
 
 
+@on_open_network(Why.ANYONE_READS)
 def test_the_check_of_a_new_holder_ends_with_two_of_three_nodes_down(network, observer, shop):
     sender, owner = observer.account(shop), Wallet.load_test(network.directory / "net", 1)
     client = network.client(owner, nodes=network.urls + DOWN, transport=Archived(), timeout_s=3)
