@@ -106,8 +106,7 @@ def test_known_limit_python_takes_no_nodes_word_for_a_receiver_on_a_closed_netwo
         deceived.draft(bank, [Payment(bytes([7] * 32), 1, "TYPO")])
 
 
-@pytest.mark.xfail(raises=NodeError, strict=True)
-def test_known_limit_a_wallet_drafts_its_hold_on_a_closed_network(network, bank, shop):
+def test_a_wallet_drafts_its_hold_on_a_closed_network(network, bank, shop):
     with Client(network.genesis, network.urls, timeout_s=300) as new:
         assert new.draft_hold(bank, shop, 5, "H", seconds=60).orders
 
