@@ -15,6 +15,7 @@ The first options below were weighed on paper, and only the chosen ones were bui
 | **Propose at most 1 s above it** | Taken. It only lowers a proposal, within the range that voters already take. A slow leader just keeps its parent's time |
 
 A delayed message makes a clock look slow, so after a stall all leaders could have lagged by up to 10 s for half a minute. That is why a clock that looks over 1 s slow is now asked for again.
+The bound is the upper median of a quorum's clocks, and it outlasts lost links. [The bug's file](bugs/one-fast-leader-rejected-transfers.md#what-a-second-tester-found) says why.
 
 ## The gateway
 

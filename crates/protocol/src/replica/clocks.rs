@@ -44,6 +44,8 @@ pub struct Clocks {
     untimed: BTreeMap<ValidatorId, Reading>,
     questions: BTreeMap<ValidatorId, u64>,
     common: Option<Reading>,
+    /// What a leader may exceed by [`CLOCK_LEAD`]. It outlasts `common` while too few clocks are heard.
+    ceiling: Option<Reading>,
     /// Whether the clocks heard are a quorum's.
     hears_quorum: bool,
     /// Whether those near their median weigh under a third.
@@ -113,8 +115,12 @@ impl Clocks {
 
     pub fn act(&mut self, me: Option<ValidatorId>, committee: &Committee, fx: &mut Effects) {
         let period = if self.common.is_some() { TELL_CLOCK_EVERY } else { RETELL_CLOCK_EVERY };
-        let has_changed = me != self.me || !self.own.is_within(CLOCK_STEP, self.told);
-        if has_changed || fx.now >= self.told_at + period {
+        let was_set = !self.own.is_within(CLOCK_STEP, self.told);
+        if was_set {
+            // A suspended machine's monotonic clock stands still, which makes each reading old.
+            self.ceiling = None;
+        }
+        if me != self.me || was_set || fx.now >= self.told_at + period {
             (self.me, self.told, self.told_at) = (me, self.own, fx.now);
             (self.untold, self.weighed_in) = (vec![EVERYONE], None);
         }
@@ -136,17 +142,22 @@ impl Clocks {
             heard.extend(me.map(|me| (me, self.own)));
             self.hears_quorum = committee.is_quorum(committee.weight_of(heard.keys().copied()));
             let (has_others, agreed) =
-                (heard.len() > 1 || !self.hears_quorum, agreed_among(heard, committee));
+                (heard.len() > 1 || !self.hears_quorum, agreed_among(&heard, committee));
             self.are_scattered = agreed.is_none();
             // One machine's clock never overrules all others, whatever it weighs.
             self.common =
                 agreed.filter(|&(_, count)| count > 1 || !has_others).map(|(clock, _)| clock);
+            // Wrong clocks are under half of a quorum, so its upper median is no later than a right one.
+            self.ceiling = match self.hears_quorum {
+                true => self.common.and(median(&heard, committee, u128::gt)),
+                false => self.common.or(self.ceiling),
+            };
         }
     }
 
     /// What a leader adds to its own clock: its correction, or less if that leads the common time.
     pub fn proposed_ms(&self) -> i64 {
-        let most = self.common.map(|it| it.0 - self.own.0 + CLOCK_LEAD.as_millis() as i128);
+        let most = self.ceiling.map(|it| it.0 - self.own.0 + CLOCK_LEAD.as_millis() as i128);
         most.and_then(|it| it.try_into().ok()).unwrap_or(i64::MAX).min(self.correction_ms())
     }
 
@@ -202,21 +213,30 @@ impl Clocks {
     }
 }
 
-/// The median by weight and the number of clocks near it, if those weigh a third of the committee.
+/// The first clock at which twice the weight so far `passes` all that is heard.
+fn median(
+    heard: &BTreeMap<ValidatorId, Reading>,
+    committee: &Committee,
+    passes: fn(&u128, &u128) -> bool,
+) -> Option<Reading> {
+    let mut clocks = Vec::from_iter(heard.iter().map(|(id, clock)| (*clock, *id)));
+    clocks.sort_unstable();
+    let (all, mut below) = (u128::from(committee.weight_of(heard.keys().copied()).0), 0);
+    let found = clocks.into_iter().find(|(_, id)| {
+        below += u128::from(committee.weight_of([*id]).0);
+        passes(&(2 * below), &all)
+    });
+    found.map(|(clock, _)| clock)
+}
+
+/// The lower median by weight and the number of clocks near it, if those weigh a third of the committee.
 /// While a quorum is up, right clocks do.
 fn agreed_among(
-    heard: BTreeMap<ValidatorId, Reading>,
+    heard: &BTreeMap<ValidatorId, Reading>,
     committee: &Committee,
 ) -> Option<(Reading, usize)> {
-    let mut clocks = Vec::from_iter(heard.into_iter().map(|(id, clock)| (clock, id)));
-    clocks.sort_unstable();
-    let all = committee.weight_of(clocks.iter().map(|(_, id)| *id));
-    let mut below = 0;
-    let &(median, _) = clocks.iter().find(|(_, id)| {
-        below += committee.weight_of([*id]).0;
-        2 * below >= all.0
-    })?;
-    let near = clocks.iter().filter(|(clock, _)| clock.is_within(CLOCK_SPREAD, median));
-    let weight = committee.weight_of(near.clone().map(|(_, id)| *id));
+    let median = median(heard, committee, u128::ge)?;
+    let near = heard.iter().filter(|(_, clock)| clock.is_within(CLOCK_SPREAD, median));
+    let weight = committee.weight_of(near.clone().map(|(id, _)| *id));
     (!weight.is_under_a_third_of(committee.total_weight())).then(|| (median, near.count()))
 }

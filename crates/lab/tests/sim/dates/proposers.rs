@@ -92,6 +92,33 @@ fn one_clock_that_is_some_seconds_off_moves_the_time_by_about_one() {
 }
 
 #[test]
+fn one_slow_clock_of_two_does_not_hold_the_time_back() {
+    let mut network = started(2, &[0, -9_000]);
+    let mut errors = (9..30).map(Height).map(|height| {
+        network.run_until(height);
+        error(&network)
+    });
+    assert!(errors.all(|error| error < seconds(3)));
+}
+
+#[test]
+fn a_fast_leader_that_loses_its_quorum_does_not_put_the_time_ahead() {
+    for halt_at in (9..17).map(Height) {
+        let mut network = started(4, &[0, 0, 0, 18_000]);
+        network.run_until(halt_at);
+        network.kill(0..2);
+        let halted = network.now();
+        network.wait_for(|network| network.now() > halted + seconds(2));
+        network.start(0..2);
+        for height in (1..6).map(|later| Height(halt_at.0 + later)) {
+            network.run_until(height);
+            let lead_ms = network.header_at(height).time_ms as i64 - network.wall_ms() as i64;
+            assert!(lead_ms <= 1_000, "{lead_ms} at {height}, after a halt at {halt_at}");
+        }
+    }
+}
+
+#[test]
 fn clocks_that_all_differ_stop_neither_blocks_nor_payments() {
     let mut network = started(4, &[DAY_MS, 2 * DAY_MS, 3 * DAY_MS, -DAY_MS]);
     wait_for_a_payment(&mut network);
