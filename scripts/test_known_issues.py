@@ -15,4 +15,5 @@ def test_the_page_names_exactly_the_tests_that_are_expected_to_fail():
     pattern = re.compile(r"\b(?:fn |def test_)known_limit_(\w+)\(")
     defined = {name for source in sources for name in pattern.findall(source.read_text())}
     defined |= {it.stem for it in REPOSITORY.glob("tests/scenarios/*/*-*.py")}
+    defined -= set((REPOSITORY / "tests/scenarios/fixed.txt").read_text().split())
     assert defined == NAMED

@@ -9,3 +9,5 @@
 **Cost.** A hold's receipt needs the blocks of its life, as its look-up does. `receipt get ID` still gives the hold's own.
 
 **Test.** `every_receipt_of_an_accepted_hold_shows_the_payment`.
+
+**A second tester** found that the fix made a gateway answer 503 once nodes had pruned the hold's end. It gives the hold's own receipt then, as `gateway-loses-a-pruned-holds-receipt` shows.

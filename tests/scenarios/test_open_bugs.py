@@ -14,7 +14,10 @@ from pathlib import Path
 import pytest
 
 HERE = Path(__file__).parent
-SCRIPTS = sorted(HERE.glob("*/*-*.py"))
+SCRIPTS = {it.stem: it for it in sorted(HERE.glob("*/*-*.py"))}
+# These guard a fix that no other test reaches. Each line has a script and its options.
+FIXED = (HERE / "fixed.txt").read_text().splitlines()
+OPEN = [it for it in SCRIPTS if it not in {line.split()[0] for line in FIXED}]
 # These take minutes or gigabytes, or their bug shows only by chance or on a quiet machine.
 HEAVY = set((HERE / "heavy.txt").read_text().split())
 # Below the ports that `localnet` chooses.
@@ -26,7 +29,7 @@ class BugShows(Exception):
     pass
 
 
-def run(script, folder):
+def run(name, folder, *options):
     worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
     env = os.environ | {
         "BASE_PORT": str(FIRST_PORT + worker * PORTS_A_WORKER),
@@ -38,7 +41,7 @@ def run(script, folder):
     }
     with (folder / "log").open("w") as log:
         process = subprocess.Popen(
-            [sys.executable, script],
+            [sys.executable, SCRIPTS[name], *options],
             env=env,
             stdin=subprocess.DEVNULL,
             stdout=log,
@@ -53,16 +56,23 @@ def run(script, folder):
 
 
 @pytest.mark.xfail(strict=True, raises=BugShows, reason="a known issue")
-@pytest.mark.parametrize("script", SCRIPTS, ids=lambda it: it.stem)
-def test_the_system_is_right(script, tmp_path):
-    if script.stem in HEAVY and not os.environ.get("KEYTURN_HEAVY"):
+@pytest.mark.parametrize("name", OPEN)
+def test_the_system_is_right(name, tmp_path):
+    if name in HEAVY and not os.environ.get("KEYTURN_HEAVY"):
         pytest.skip("it runs only with KEYTURN_HEAVY=1")
-    status, said = run(script, tmp_path)
+    status, said = run(name, tmp_path)
     assert status in (0, 1), said
     assert "Traceback (most recent call last)" not in said, said
     if status == 1:
         raise BugShows(said)
 
 
+@pytest.mark.parametrize("line", FIXED)
+def test_a_fixed_bug_stays_fixed(line, tmp_path):
+    name, *options = line.split()
+    status, said = run(name, tmp_path, *options)
+    assert status == 0, said
+
+
 def test_every_heavy_script_exists():
-    assert HEAVY - {it.stem for it in SCRIPTS} == set()
+    assert HEAVY - set(OPEN) == set()

@@ -88,14 +88,17 @@ class UsedNames:
             search(db)
             return True
 
-        self._check_mark(queries, account)
+        self._check_mark_once(queries, account)
         while not self._use(if_current):
             self.catch_up(queries, account)
 
-    def _check_mark(self, queries: Queries, account: Account) -> None:
-        """Sets it back if the chain lacks it. All references stay."""
-        if account.id in self._checked:
-            return
+    def _check_mark_once(self, queries: Queries, account: Account) -> None:
+        if account.id not in self._checked:
+            self._set_mark_back(queries, account)
+            self._checked.add(account.id)
+
+    def _set_mark_back(self, queries: Queries, account: Account) -> bool:
+        """Does so if the chain lacks it. All references stay."""
         mark = self._use(lambda db: _mark(db, account))
         height, known = place = place_to_go_on(queries, account, mark, self._allows_pruned)
 
@@ -106,21 +109,23 @@ class UsedNames:
 
         if place != mark:
             self._use(rewind)
-        self._checked.add(account.id)
+        return place != mark
 
     def catch_up(self, queries: Queries, account: Account) -> None:
-        self._check_mark(queries, account)
+        self._check_mark_once(queries, account)
         while (mark := self._use(lambda db: _mark(db, account)))[0] < account.height:
             first, known = mark[0] + 1, mark[1]
             if known == account.entries_hash or not _may_have_ordered(queries, account, first):
-                self._add(account, mark, (), (account.height, account.entries_hash))
+                if known == account.entries_hash or not self._set_mark_back(queries, account):
+                    self._add(account, mark, (), (account.height, account.entries_hash))
                 continue
             try:
                 page = next(queries.pages(account.id, first, account.height, known=known))
             except NodeError as error:
                 if error.code != "pruned":
                     raise
-                self._go_past_pruned(queries, account, mark)
+                if not self._set_mark_back(queries, account):
+                    self._go_past_pruned(queries, account, mark)
             else:
                 orders = (it for it in page.entries if it.role.is_senders)
                 uses = [(it.reference, it.details, it.outcome) for it in orders]

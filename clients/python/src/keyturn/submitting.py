@@ -96,6 +96,7 @@ class Submission:
     def _run(self, deadline: Deadline) -> None:
         draft, refusal, count, at_least = self._draft, None, 0, 0
         while self._open():
+            began = time.monotonic()
             account = live_account(self._queries, draft.sender, at_least=at_least)
             is_at_odds = draft.claim is None and draft.keys != account.keys
             self._search_past(account)
@@ -121,7 +122,13 @@ class Submission:
             if not self._tally.has_sent:
                 self._foresee(account)
             unsent = self._unsent(account)
-            check_ends = time.monotonic() + life_of_check(self._queries, account, unsent)
+            life_s = life_of_check(self._queries, account, unsent)
+            if time.monotonic() - began > life_s / 2:
+                # A rival may have been paid, and let go by the chain, during the check itself.
+                if deadline.left() <= 0:
+                    raise NodeError("timeout", "each check of its references took too long")
+                continue
+            check_ends = time.monotonic() + life_s
             try:
                 self._tally.send(self._search, account, unsent, deadline, _UNSETTLING)
                 refusal = None

@@ -67,11 +67,17 @@ pub async fn receipt(
 ) -> Answer {
     let prove = async {
         let (record, subject) = outcome(&app, &name, which).await?;
-        // A hold's own receipt shows no payment.
-        let end = app.light().end_of(&record).await?;
-        if let Some(end) = end.filter(|it| it.outcome == Outcome::Settled) {
-            let receipt = app.light().receipt_of(&Record::of_entry(&end)).await?;
-            return app.prove(Subject::Transfer(receipt.into())).await;
+        // A hold's own receipt shows no payment, but it is all that is left once the end is pruned.
+        let settlement = async {
+            match app.light().end_of(&record).await?.filter(|it| it.outcome == Outcome::Settled) {
+                Some(end) => app.light().receipt_of(&Record::of_entry(&end)).await.map(Some),
+                None => Ok(None),
+            }
+        };
+        match settlement.await {
+            Ok(Some(receipt)) => return app.prove(Subject::Transfer(receipt.into())).await,
+            Err(error) if !error.is_pruned() => return Err(error.into()),
+            _ => {}
         }
         let cause = format!("the payment {} has an outcome, but no node has its block", record.id);
         let subject = subject.ok_or_else(|| Refusal::new(503, "pruned", cause))?;

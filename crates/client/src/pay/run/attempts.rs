@@ -207,8 +207,9 @@ impl Run<'_> {
             let (number, order) = (self.sending.given, orders.get(self.sending.given)?.clone());
             let checked = self.check_of(&order);
             if let Some(checked) = checked {
-                let is_old = view.height.since(checked) > self.setup.window / 4;
-                if is_old && !self.sending.is_rechecked {
+                // A slow check that has just ended is taken, unless it has used half of its life.
+                let parts = if self.sending.is_rechecked { 2 } else { 4 };
+                if view.height.since(checked) > self.setup.window / parts {
                     self.recheck_cleared();
                 }
                 if order.places.clone().any(|place| self.is_being_checked(place)) {
