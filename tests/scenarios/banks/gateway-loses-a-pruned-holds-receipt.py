@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A gateway gives the log's receipt of an ended hold once nodes have pruned its block.
 
 Promise: gateway.md: "Add `/receipt` for the file that `keyturn receipt verify` checks".

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A node that is a few seconds behind makes a client take its dated index for one of given-up blocks, and read it all again.
 
 A dated account pays nothing until its index is whole.

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """On an operator's machine, `key certify` and `pass new` sign for keys that the chain has dropped, and exit with 0.
 
 Promise: operating.md: after the activation "run `key certify` and `pass new` again". signer.md: `operator.json` is never on the

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """After a refused `key rotate`, a validator's new pass or certificate ends with the rotation that was already registered.
 
 Promise: closed-networks.md: a validator "certifies the follower again whenever it registers new keys". It worked on 0.5.0.

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """After blocks are given up, a Python client that has not been restarted refuses a dated retry.
 
 Promise: clients/python/README.md: "A try with another time fails with `reused`".

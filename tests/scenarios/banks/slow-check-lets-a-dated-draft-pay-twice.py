@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A dated account's long draft is not sent on a check that is over a window old, even if the check itself took that long.
 
 Steps: TX-1 is drafted for an hour with a wrong `created`, and submitted from a machine that has no index yet. The node's

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """After blocks are given up, a gateway pays one dated reference twice, since its index still has the undone `created`.
 
 Promise: gateway.md: "A retry with another `created` gets 409 `reused` at any later time".

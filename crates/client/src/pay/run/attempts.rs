@@ -205,11 +205,11 @@ impl Run<'_> {
         loop {
             let Goal::Submit { orders, .. } = &self.setup.goal else { return None };
             let (number, order) = (self.sending.given, orders.get(self.sending.given)?.clone());
-            let checked = self.check_of(&order);
-            if let Some(checked) = checked {
+            let age = self.age_of_check(&order, view);
+            if let Some(age) = age {
                 // A slow check that has just ended is taken, unless it has used half of its life.
                 let parts = if self.sending.is_rechecked { 2 } else { 4 };
-                if view.height.since(checked) > self.setup.window / parts {
+                if age > self.setup.window / parts {
                     self.recheck_cleared();
                 }
                 if order.places.clone().any(|place| self.is_being_checked(place)) {
@@ -243,25 +243,25 @@ impl Run<'_> {
             if is_due {
                 // No node may get it once the chain can have let go of an order that the check has missed.
                 let window = self.setup.window;
-                let blocks = |it: Height| (it + window / 2).since(view.height) + window / 4;
-                let give_up_ms = checked.map(|it| view.now_ms + blocks(it) * view.block_ms);
+                let blocks = |age: u64| (window / 2).saturating_sub(age) + window / 4;
+                let give_up_ms = age.map(|it| view.now_ms + blocks(it) * view.block_ms);
                 return Some(Attempt { members, signing: Signing::Given(number), give_up_ms });
             }
         }
     }
 
-    /// The height through which the references of `order` were checked, if it is dated and its unsent members
+    /// The age in blocks of the check of the references of `order`, if it is dated and its unsent members
     /// could outlive that check (journal/bugs/waiting-dated-draft-paid-twice.md).
-    fn check_of(&self, order: &SignedOrder) -> Option<Height> {
+    fn age_of_check(&self, order: &SignedOrder, view: &View) -> Option<u64> {
         let is_open = |&place: &usize| {
             let is_unsent =
                 matches!(self.states[place], State::Cleared) || self.is_being_checked(place);
             is_unsent && self.is_dated() && self.can_be_redated(place)
         };
-        let checked =
-            order.places.clone().filter(is_open).map(|it| self.marks[it].checked).min()?;
-        (order.last_valid > checked + (self.setup.window - self.setup.window / 4))
-            .then_some(checked)
+        let marks = || order.places.clone().filter(is_open).map(|it| &self.marks[it]);
+        let checked = marks().map(|it| it.checked).min()?;
+        let can_outlive = order.last_valid > checked + (self.setup.window - self.setup.window / 4);
+        marks().map(|it| it.age_of_check(view)).max().filter(|_| can_outlive)
     }
 
     fn is_being_checked(&self, place: usize) -> bool {

@@ -205,6 +205,8 @@ enum Doubt {
 struct Marks {
     /// A height up to which a dated account had not used its reference.
     checked: Height,
+    /// When that was asked. A slow answer ages the check, though it brings no newer block.
+    checked_ms: Option<u64>,
     /// The proof that it has had no outcome under protocol version 5 or later.
     absent: Option<Absence>,
     /// Whether it has passed all checks once, or its caller has just looked it up.
@@ -214,6 +216,18 @@ struct Marks {
     claim: ClaimStage,
     /// Whether its outcome is under another spelling, which does not hold its own reference.
     is_under_former: bool,
+}
+
+impl Marks {
+    fn note_check(&mut self, height: Height, at_ms: u64) {
+        (self.checked, self.checked_ms) = (height, Some(at_ms));
+    }
+
+    /// How many blocks may have passed since its check.
+    fn age_of_check(&self, view: &View) -> u64 {
+        let passed_ms = self.checked_ms.map_or(0, |it| view.now_ms.saturating_sub(it));
+        view.height.since(self.checked).max(passed_ms / view.block_ms.max(1))
+    }
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

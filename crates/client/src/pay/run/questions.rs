@@ -95,6 +95,7 @@ pub(in crate::pay) struct Asked {
     /// The references that were asked for beside the payments' own, each with its place.
     others: Vec<(Reference, u32)>,
     height: Height,
+    at_ms: u64,
 }
 
 impl Run<'_> {
@@ -128,7 +129,7 @@ impl Run<'_> {
             }),
             _ => Vec::new(),
         };
-        let asked = Asked { wait, places, others, height: view.height };
+        let asked = Asked { wait, places, others, height: view.height, at_ms: view.now_ms };
         let question = self.question(&asked);
         Some((asked, question))
     }
@@ -246,7 +247,7 @@ impl Run<'_> {
     }
 
     pub fn answer(&mut self, asked: Asked, reply: Result<Reply>) {
-        let Asked { wait, ref places, height, .. } = asked;
+        let Asked { wait, ref places, height, at_ms, .. } = asked;
         self.queues[wait as usize].1 = false;
         match (wait, reply) {
             (Wait::Earlier, Err(gap)) if gap.is_pruned() => {
@@ -264,7 +265,7 @@ impl Run<'_> {
                 self.learn(sender);
                 self.sending.is_rechecked = true;
                 for &place in places {
-                    self.marks[place].checked = height;
+                    self.marks[place].note_check(height, at_ms);
                     self.check_from(place, Check::Floor);
                 }
             }
@@ -403,7 +404,8 @@ impl Run<'_> {
     }
 
     /// `uses` has those of the payments' own references first.
-    fn take_uses(&mut self, Asked { wait, places, others, height }: &Asked, uses: &[[bool; 2]]) {
+    fn take_uses(&mut self, asked: &Asked, uses: &[[bool; 2]]) {
+        let Asked { wait, places, others, height, at_ms } = asked;
         let (own, of_others) = uses.split_at(places.len());
         // The log shows a lasting order under another spelling, which may be only a claim.
         let is_taken = |place: usize, [is_taken, is_alike]: [bool; 2]| match self.payments[place]
@@ -429,7 +431,7 @@ impl Run<'_> {
                 }
                 (_, true) => self.doubt(place, Doubt::Redated),
                 (_, false) => {
-                    self.marks[place].checked = *height;
+                    self.marks[place].note_check(*height, *at_ms);
                     self.check_after(place, Check::Reuse);
                 }
             }
