@@ -113,6 +113,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A failing proposal held every rotation up](failing-proposal-held-rotations-up.md)
 - [One vote for a far height makes a signer refuse all present ones](far-height-at-a-signer.md)
 - [No seed drew four faults that halted real networks](faults-that-no-seed-drew.md)
+- [Six small letters stopped an inbox for good](few-letters-stopped-an-inbox.md)
 - [`conflict` and `too_old` were given for payments that had settled, or later did](final-errors-with-no-proof.md)
 - [A file's first run was forgotten once its rows were edited](first-run-was-forgotten.md)
 - [The first version of pacs.008 was refused](first-version-of-pacs008-was-refused.md)

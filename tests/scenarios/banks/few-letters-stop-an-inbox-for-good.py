@@ -1,4 +1,4 @@
-"""Six letters of 7 KB, from any account, stop a bank's inbox for good, at every copy, and `skip` does not help.
+"""A bank's inbox gets past six letters of 7 KB that are slow to read.
 
 Promise: docs/iso20022.md, "The inbox": "you miss no message", and "a message that fails has a `problem` and no `xml`".
 docs/guarantees.md: "A bank's inbox lists each message once, or stops with 503", which `skip` passes.
@@ -6,9 +6,6 @@ Steps: the register is on. An account that is not in it, and has one cent, seals
 each to a node. Each has a camt.056 of 78 KB with 200 transactions, and the long namespace of small-recall-stalls-an-inbox.py. A payment
 to the bank follows. The bank polls its inbox, restarts its gateway, and polls again.
 Expected: the letters are listed with a `problem`, and then the payment.
-Seen: each poll ends with 504 or no answer after 50 s or more, with no cursor and no `missing`, and no poll gets further than the last.
-More cores do not help. Only `cursor=now` gets past, which drops all messages in between. Unchanged gateways can do the same to each
-other while the register is off, with some hundred recalls under a BIC that the receiver's directory lacks.
 --control sends the same letters with one transaction each, and the long namespace as text.
 """
 
