@@ -22,3 +22,5 @@ That tester also moved one of a bank's two ids. Both accounts then paid a transa
 
 **Tests.** `a_moved_bank_finds_its_former_accounts_transactions_in_an_open_network`, `a_moved_bank_finds_its_former_accounts_transactions_by_its_pass_in_a_closed_network`, `a_transfer_that_is_open_at_a_move_is_paid_by_neither_account`,
 `a_moved_bank_with_no_pass_of_its_former_account_sends_nothing_until_that_is_forgotten` and `a_transaction_with_two_ids_is_paid_only_by_the_account_to_which_one_has_moved`.
+
+**Open after a third tester.** The check reads only the log, and only of the agent's own former entries. So it misses a former account's dated payment, and what a head office paid for a branch that has since got its own account. A lock of the former account stops the moved bank in a closed network. Each has a script in `tests/scenarios/banks`.

@@ -24,6 +24,7 @@ My first form asked before the opener had left its pass, so a closed network ope
 | The repeat of a settled opening was refused, and told to fund another account | A repeat was spared only if the opener could read the account | It is also spared if the nodes agree that the account exists. Any one node's word would let a liar switch the check off |
 
 **What remains.** `--never-held` is the drafter's word. The statement does not show the holders that a genesis gave a joint account, so those can come back.
+A client that names only one node of a closed network still takes that node's word on which accounts exist, so that node can switch the check off. A third tester showed it, in `one-node-has-replaced-keys-given-an-account`. A holder's account should be read first, and a proved refusal should give way to no node's word.
 
 **Tests.** `test_a_holder_with_a_hidden_account_joins_only_with_its_own_proof` and `test_keys_that_held_an_account_in_pruned_blocks_do_not_get_it_back`. For the second tester's finds, `test_a_lower_threshold_needs_the_proof_of_each_holder_that_stays`,
 `a_settled_opening_is_repeated_after_a_holder_has_got_an_account` and `a_locked_account_starts_its_recovery_and_is_told_of_its_new_message_key`.
