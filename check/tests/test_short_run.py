@@ -144,7 +144,7 @@ def test_an_accepted_migration_is_postponed(record):
 
 
 def test_a_whole_run_has_one_era(record):
-    doctored = without(record, lambda e: e.route == "no_migrations")
+    doctored = without(locking(record), lambda e: e.route == "no_migrations")
     assert fails(chain.activates_as_locked, doctored, "both migrations")
 
 
